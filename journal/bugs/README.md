@@ -365,7 +365,8 @@ A subscription or an acknowledgement belonged to a task, event loop or process t
 - [The entry of an old ID expired before its window](client/old-id-entry-expires-early.md)
 - [A script that was open for one site blocked acknowledgements for another](client/other-site-blocks-acknowledgement.md)
 - [A read error in the request log counted as no record](client/read-error-misassigns-shift.md)
-- [The request log takes a disk block for each request at low rates](client/request-log-disk-overhead.md)
+- [Two packages of one name counted as one program](client/programs-share-a-name.md)
+- [The request log took a disk block for each request at low rates](client/request-log-disk-overhead.md)
 - [One client's filter disclaimed the shift of another client of its program](client/sibling-filter-frees-running-shift.md)
 - [The spawned workers of `python -m package` counted as another program](client/spawned-worker-is-another-program.md)
 - [Another user's file in the request log blocked an acknowledgement for good](client/other-user-entry-blocks-acknowledgement.md)
@@ -448,6 +449,7 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [The fleet check could not find a late decision](sites/fleet-check-excuses-missing-setpoints.md)
 - [A fleet of depots decided after the interval had started](sites/fleet-of-depots-decides-late.md)
 - [Changed settings stopped a fleet's sites for a minute](sites/fleet-settings-apply-late.md)
+- [Sites downloaded an unchanged model in each round](sites/unchanged-model-downloaded-again.md)
 - [An hourly site booked a whole hour for a job of 10 minutes](sites/hourly-site-pays-for-idle-shift.md)
 - [A job of 999,999,999,999 kWh crashed a depot at every start](sites/huge-job-crashes-depot.md)
 - [Hanging commands stalled a fleet's healthy sites](sites/hung-equipment-stalls-fleet.md)

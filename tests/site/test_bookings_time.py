@@ -46,10 +46,8 @@ async def test_hourly_site_books_only_the_five_minutes_with_load(harness, window
         assert await harness.list_bookings() == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shift has its interval's peak")
 @run_in_loop
 async def test_hourly_site_books_no_more_than_its_varying_load(harness):
-    """What is left of `hourly_site_pays_for_idle_shift`."""
     jobs = [harness.create_job(0, 600, 1900), replace(harness.create_job(0, 3600, 100), name="low")]
     async with harness.run_daemon(interval_minutes=60, jobs=jobs):
         await harness.daemon.site.start_synchronization()
@@ -57,6 +55,41 @@ async def test_hourly_site_books_no_more_than_its_varying_load(harness):
 
     booked_kwh = sum(power_kw * (end - start) / 3600 for power_kw, start, end in bookings)
     assert booked_kwh == pytest.approx(sum(each.energy_kwh for each in jobs), rel=0.02)
+
+
+@run_in_loop
+async def test_setpoint_continues_under_the_next_shift(harness):
+    jobs = [harness.create_job(0, 450, 1900), replace(harness.create_job(0, 3600, 100), name="low")]
+    async with harness.run_daemon(interval_minutes=60, jobs=jobs):
+        await harness.wait_for_bookings((100, 600, 3600), (2000, 0, 600))
+
+        harness.set_time(-14)
+
+        for start, remote_kw in ((0, 2000), (450, 100), (600, 100)):
+            await harness.wait_for_load(start, 0, remote_kw)
+        await harness.daemon.site.start_synchronization()
+        assert await harness.list_bookings() == [(100, 600, 3600), (2000, 0, 600)]
+
+
+@run_in_loop
+async def test_decided_hour_gives_up_idle_steps_once_the_equipment_has_left_them(harness):
+    low = replace(harness.create_job(0, 3600, 100), name="low")
+    async with harness.run_daemon(interval_minutes=60):
+        await harness.post_jobs(harness.create_job(0, 3600, 1900), low)
+        await harness.wait_for_bookings((2000, 0, 3600))
+        harness.set_time(-14)
+        await harness.wait_for_load(0, 0, 2000)
+        site = harness.daemon.site
+        await site.start_synchronization()
+
+        harness.failure_path.touch()
+        await harness.post_jobs(harness.create_job(0, 900, 1900))
+        await wait_until_true(lambda: site.is_equipment_failing)
+        assert (2000, 0, 3600) in await harness.list_bookings()
+        harness.failure_path.unlink()
+
+        await harness.wait_for_bookings((100, 900, 3600), (2000, 0, 900))
+        await harness.wait_for_load(900, 0, 100)
 
 
 @run_in_loop

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import subprocess
 import sys
+import time
 from unittest import mock
 from urllib.parse import urlsplit
 
@@ -12,6 +13,7 @@ import pytest
 
 from cerise.client import Shift
 from cerise.concurrency import cancel_tasks
+from cerise.errors import InputError
 from cerise.fleet import host
 from cerise.fleet.api import serve_api
 from cerise.fleet.directory import FleetDirectory
@@ -20,6 +22,7 @@ from cerise.identity.principal import TokenRole
 from cerise.site.api import SiteEndpoints
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import DaemonSettings
+from cerise.site.settings import Job
 from tests.site.test_accounts import START, stopped_cluster
 from tests.site.test_bookings import convert_time
 from tests.site.test_daemon_faults import depot
@@ -68,7 +71,7 @@ async def test_changed_site_restarts_without_a_turn_of_the_host(
     monkeypatch.setattr(host, "_POLL_SECONDS", 3600)
     monkeypatch.setattr(host, "_SETTINGS_POLL_SECONDS", 0.01)
     async with run_host(stopped_cluster, tmp_path, monkeypatch) as fleet:
-        settings = msgspec.structs.replace(SETTINGS, power_cap_kw=100)
+        settings = msgspec.structs.replace(SETTINGS, power_cap_kw=100, interval_minutes=10)
 
         fleet.daemons[0].directory.save_site_settings(settings)
 
@@ -76,10 +79,8 @@ async def test_changed_site_restarts_without_a_turn_of_the_host(
         assert not fleet.errors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each changed site restarts")
 @run_in_loop
 async def test_lower_cap_needs_no_restart(stopped_cluster, tmp_path, monkeypatch):
-    """In `fleet_settings_apply_late`, the restarts of 1,000 sites take over 15 s."""
     monkeypatch.setattr(host, "_SETTINGS_POLL_SECONDS", 0.01)
     async with run_host(stopped_cluster, tmp_path, monkeypatch) as fleet:
         daemon, settings = fleet.daemons[0], msgspec.structs.replace(SETTINGS, power_cap_kw=100)
@@ -87,6 +88,35 @@ async def test_lower_cap_needs_no_restart(stopped_cluster, tmp_path, monkeypatch
         daemon.directory.save_site_settings(settings)
         await wait_until_true(lambda: fleet.daemons[0].settings == settings)
 
+        assert not daemon.stopped.is_set()
+
+
+@run_in_loop
+async def test_running_site_follows_a_lower_cap_and_ignores_an_unreachable_sink(
+    stopped_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(host, "_SETTINGS_POLL_SECONDS", 0.01)
+    async with run_host(stopped_cluster, tmp_path, monkeypatch) as fleet:
+        daemon, now = fleet.daemons[0], time.time()
+        window = {"release": convert_time(now), "deadline": convert_time(now + 7200)}
+        daemon.replace_posted_jobs(
+            {}, [Job(name="bus", energy_kwh=600, max_power_kw=400, **window)]
+        )
+        await daemon.wait_for_plan()
+        assert daemon.site.list_jobs()[0].is_admitted
+        assert daemon.site.get_setpoints()[-1].home_kw > 300
+
+        daemon.directory.save_site_settings(msgspec.structs.replace(SETTINGS, power_cap_kw=100))
+        await wait_until_true(lambda: daemon.settings.power_cap_kw == 100)
+        await daemon.wait_for_plan()
+
+        assert daemon.site.get_setpoints()[-1].home_kw == pytest.approx(100)
+        assert not daemon.site.list_jobs()[0].is_admitted
+        fields = {"kind": "data_center", "movable_kw": 1, "apply_command": ("true",)}
+        with pytest.raises(InputError, match="sinks has the region"):
+            daemon.try_replace_settings(
+                msgspec.structs.replace(SETTINGS, sinks={"nowhere": "hall"}, **fields)
+            )
         assert not daemon.stopped.is_set()
 
 

@@ -27,6 +27,8 @@ _POLL_SECONDS = 5.0
 _SETTINGS_POLL_SECONDS = 1.0
 _MAX_OFFSET_SECONDS = 60.0
 _MAX_CONCURRENT_DECISION_COUNT = 32
+# The starts that a long event loop iteration has delayed by up to this time follow at once.
+_MAX_START_LAG_SECONDS = 8 * SPACING_SECONDS
 _logger = structlog.get_logger(__name__)
 
 
@@ -64,7 +66,7 @@ class FleetHost:
         self.daemons: dict[int, SiteDaemon] = {}
         self.errors: dict[int, str] = {}
         self._pacer = Pacer()
-        self._restart_slots = asyncio.Semaphore(_MAX_CONCURRENT_DECISION_COUNT)
+        self._change_slots = asyncio.Semaphore(_MAX_CONCURRENT_DECISION_COUNT)
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -97,10 +99,15 @@ class FleetHost:
                 for index in site_indexes
                 if index not in self.daemons
             }
+            next_start_time = time.monotonic()
             for index in site_indexes:
                 if index not in self._tasks or self._tasks[index].done():
                     self._tasks[index] = asyncio.create_task(self._run_site(index, is_single=False))
-                    await asyncio.sleep(SPACING_SECONDS)
+                    now = time.monotonic()
+                    next_start_time = max(next_start_time, now - _MAX_START_LAG_SECONDS)
+                    next_start_time += SPACING_SECONDS
+                    if next_start_time > now:
+                        await asyncio.sleep(next_start_time - now)
             await asyncio.sleep(_POLL_SECONDS)
 
     async def _run_site(self, site_index: int, is_single: bool) -> None:
@@ -124,7 +131,7 @@ class FleetHost:
             self._pacer.remove_site(site_index)
 
     async def _run_daemon(self, site_index: int, directory: SiteDirectory, is_single: bool) -> None:
-        """Run the site for one decision with `is_single`, or else until its settings change."""
+        """Run the site for one decision with `is_single`, or else until it needs a restart."""
         membership = FleetMembership(
             self._view,
             format_site_token(self._token, site_index),
@@ -138,14 +145,36 @@ class FleetHost:
         await run_until_first(
             daemon.run(functools.partial(self._on_decision, site_index), is_single=is_single),
             self._follow_token(daemon, site_index, self._token),
-            *(() if is_single else [self._wait_for_restart(daemon)]),
+            *(() if is_single else [self._follow_settings(daemon)]),
         )
 
-    async def _wait_for_restart(self, daemon: SiteDaemon) -> None:
-        """Let a few changed sites stop in each event loop iteration. The others keep running."""
-        await _wait_for_new_settings(daemon)
-        async with self._restart_slots:
+    async def _follow_settings(self, daemon: SiteDaemon) -> None:
+        """Pass on each valid `site.toml` that two polls in a row have seen.
+
+        Return once it is gone, or needs a new daemon.
+        """
+        path = daemon.directory.settings_path
+        checked_time_ns = previous_time_ns = 0
+        with contextlib.suppress(FileNotFoundError):
+            while True:
+                time_ns = path.stat().st_mtime_ns
+                if checked_time_ns != time_ns == previous_time_ns:
+                    checked_time_ns = time_ns
+                    try:
+                        if not await self._try_update_settings(daemon):
+                            return
+                    except InputError as error:
+                        _logger.error("settings_not_updated", reason=str(error))
+                previous_time_ns = time_ns
+                await asyncio.sleep(_SETTINGS_POLL_SECONDS)
+
+    async def _try_update_settings(self, daemon: SiteDaemon) -> bool:
+        """Only a few sites change in each event loop iteration. The others keep running."""
+        if (settings := daemon.directory.load_site_settings()) == daemon.settings:
+            return True
+        async with self._change_slots:
             await asyncio.sleep(0)
+        return daemon.try_replace_settings(settings)
 
     def _get_time_seconds(self) -> float:
         """Return the time by one site, which also knows the operator's clock."""
@@ -168,21 +197,3 @@ class FleetHost:
     def _get_offset_seconds(self, site_index: int) -> float:
         rank = site_index - self.renewer.principal.site_index
         return rank * SPACING_SECONDS / self._shard.total_count % _MAX_OFFSET_SECONDS
-
-
-async def _wait_for_new_settings(daemon: SiteDaemon) -> None:
-    """Return once `site.toml` is gone, or has other valid settings at two polls in a row."""
-    path = daemon.directory.settings_path
-    checked_time_ns = previous_time_ns = 0
-    with contextlib.suppress(FileNotFoundError):
-        while True:
-            time_ns = path.stat().st_mtime_ns
-            if checked_time_ns != time_ns == previous_time_ns:
-                checked_time_ns = time_ns
-                try:
-                    if daemon.directory.load_site_settings() != daemon.settings:
-                        return
-                except InputError as error:
-                    _logger.error("settings_not_updated", reason=str(error))
-            previous_time_ns = time_ns
-            await asyncio.sleep(_SETTINGS_POLL_SECONDS)

@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
-from numpy.typing import NDArray
 
 from cerise.errors import InputError
 from cerise.learning.history.series import Values
@@ -265,7 +264,7 @@ def _create_plan(
 ) -> Plan:
     """Return the plan of the power by (job, period), without new shifts."""
     periods, job_power_kw = periods.split_at_windows(jobs, job_power_kw)
-    accepted_kw = _sum_shifts(accepted, periods)
+    accepted_kw = _sum_shifts(accepted, periods.outlook_bounds)
     power_kw, durations = job_power_kw.sum(axis=0), np.diff(periods.outlook_bounds)
     return Plan(
         periods.reduce_by_interval(np.add, durations * power_kw),
@@ -276,16 +275,17 @@ def _create_plan(
     )
 
 
-def _sum_shifts(shifts: Sequence[Shift], periods: Periods) -> Values:
-    """Return for each of the outlook's periods the power of the shifts that cover all of it."""
-    bounds, power_kw = periods.outlook_bounds, np.zeros(periods.outlook_period_count)
-    for shift in shifts:
-        first, end = shift.window
-        is_covered = (first - _ROUNDING_INDEX <= bounds[:-1]) & (
-            bounds[1:] <= end + _ROUNDING_INDEX
-        )
-        power_kw += shift.power_kw * is_covered
-    return power_kw
+def _sum_shifts(shifts: Sequence[Shift], bounds: Values) -> Values:
+    """Return the lowest total power of `shifts` between each two of the indexes `bounds`."""
+    firsts, ends = np.reshape([each.window for each in shifts], (-1, 2)).T
+    # The total falls only where a shift ends.
+    inner_ends = ends[(bounds[0] < ends) & (ends < bounds[-1] - _ROUNDING_INDEX)]
+    times = np.append(bounds[:-1], inner_ends) + _ROUNDING_INDEX
+    is_covered = (firsts <= times[:, None]) & (times[:, None] < ends)
+    totals_kw = is_covered @ np.array([each.power_kw for each in shifts], np.float64)
+    power_kw, count = totals_kw[: len(bounds) - 1], len(bounds) - 1
+    np.minimum.at(power_kw, np.searchsorted(bounds, times[count:], "right") - 1, totals_kw[count:])
+    return np.asarray(power_kw)
 
 
 def _plan_with_shifts(
@@ -298,9 +298,9 @@ def _plan_with_shifts(
     refused: Sequence[Shift],
 ) -> Plan:
     count, interval_count = periods.outlook_period_count, len(outlook.prices)
-    sources = periods.sources[:count]
-    accepted_kw = _sum_shifts(accepted, periods)
-    booked_kw = accepted_kw + _sum_shifts(site.unusable_shifts, periods)
+    sources, bounds = periods.sources[:count], periods.outlook_bounds
+    accepted_kw = _sum_shifts(accepted, bounds)
+    booked_kw = accepted_kw + _sum_shifts(site.unusable_shifts, bounds)
     free_kw = np.maximum(site.movable_kw - booked_kw, 0)
     names, region_costs = compute_region_costs(site, outlook, refused)
 
@@ -311,7 +311,7 @@ def _plan_with_shifts(
         rows = np.repeat(np.arange(len(names))[:, None], interval_count, axis=1)
         held = ["", *sorted({shift.region for shift in accepted})]
         groups = [[shift for shift in accepted if shift.region == name] for name in held]
-        held_kw = np.array([_sum_shifts(group, periods) for group in groups])
+        held_kw = np.array([_sum_shifts(group, bounds) for group in groups])
         is_allowed = [
             [x in (job.regions or ()) or job.regions is None for x in names + held]
             for job in site.jobs
@@ -335,11 +335,11 @@ def _plan_with_shifts(
             - site.tariff.compute_cost_rate(prices, base_load_kw, home_kw - shift_kw)
             - remote_costs[index] * shift_kw / 1000
         )
+        usable = [x for x in accepted if placements is None or x.region == names[index]]
         shifts += _merge_shifts(
             [names[each] for each in row],
-            periods.reduce_by_interval(np.maximum, shift_kw),
+            _compute_step_powers(bounds, shift_kw, usable, outlook.interval_seconds),
             periods.reduce_by_interval(np.add, savings),
-            _list_used_steps(periods, shift_kw, outlook.interval_seconds),
         )
     if placements is None:
         costs_per_kw = region_costs * outlook.interval_hours / 1000
@@ -371,34 +371,38 @@ def _add_alternatives(shift: Shift, names: list[str], costs_per_kw: Values) -> S
     return replace(shift, alternative_regions=tuple(regions[:_MAX_ALTERNATIVE_COUNT]))
 
 
-def _list_used_steps(
-    periods: Periods, shift_kw: Values, interval_seconds: int
-) -> NDArray[np.bool_]:
-    """Return by (interval, step of a shift) whether a period with `shift_kw` overlaps it."""
+def _compute_step_powers(
+    bounds: Values, shift_kw: Values, accepted: Sequence[Shift], interval_seconds: int
+) -> Values:
+    """Return by (interval, step of a shift) the power to request for the periods' `shift_kw`.
+
+    A period between `bounds` has counted on `accepted` only as far as they cover all of it.
+    """
     step_count = max(interval_seconds // _SHIFT_STEP_SECONDS, 1)
-    bounds = periods.outlook_bounds * step_count
-    is_used = np.zeros(round(bounds[-1]), np.bool_)
+    remote_kw = shift_kw + _sum_shifts(accepted, bounds)
+    peaks_kw = np.zeros(round(bounds[-1]) * step_count)
     for index in np.flatnonzero(shift_kw):
-        first, end = bounds[index] + _ROUNDING_INDEX, bounds[index + 1] - _ROUNDING_INDEX
-        is_used[math.floor(first) : math.ceil(end)] = True
-    return is_used.reshape(-1, step_count)
+        first, end = step_count * bounds[index : index + 2]
+        steps = slice(math.floor(first + _ROUNDING_INDEX), math.ceil(end - _ROUNDING_INDEX))
+        peaks_kw[steps] = np.maximum(peaks_kw[steps], remote_kw[index])
+    held_kw = _sum_shifts(accepted, np.arange(len(peaks_kw) + 1) / step_count)
+    return np.maximum(peaks_kw - held_kw, 0).reshape(-1, step_count)
 
 
-def _merge_shifts(
-    regions: list[str], shift_kw: Values, savings: Values, is_used: NDArray[np.bool_]
-) -> list[Shift]:
-    """Return one shift for each sequence of used steps with the same region and power."""
+def _merge_shifts(regions: list[str], step_kw: Values, savings: Values) -> list[Shift]:
+    """Return one shift for each sequence of steps with the same region and power."""
     shifts: list[Shift] = []
-    step_count, previous = is_used.shape[1], None
-    for index, step in np.argwhere(is_used).tolist():
-        region, power_kw, position = regions[index], int(shift_kw[index]), index * step_count + step
+    step_count, previous = step_kw.shape[1], None
+    for index, step in np.argwhere(step_kw).tolist():
+        region, power_kw = regions[index], int(step_kw[index, step])
+        position = index * step_count + step
         if previous != (region, power_kw, position - 1):
             shifts.append(Shift(region, index, 1, power_kw, margins=(step / step_count, 0)))
         last, previous = shifts[-1], (region, power_kw, position)
         shifts[-1] = replace(
             last,
             interval_count=index + 1 - last.start_index,
-            saving=last.saving + float(savings[index] / is_used[index].sum()),
+            saving=last.saving + float(savings[index] * (power_kw / step_kw[index].sum())),
             margins=(last.margins[0], 1 - (step + 1) / step_count),
         )
     return shifts

@@ -76,10 +76,8 @@ class Accounts:
     """Changes the commitments in `state`, and the energies that follow from them."""
 
     def __init__(self, settings: SiteSettings, state: SiteState) -> None:
-        self._settings = settings
+        self.replace_settings(settings)
         self._state = state
-        site = settings.create_planner_site([], 0)
-        self._bank = site if isinstance(site, sites.BatteryBank) else None
         # The setpoints of the previous process that it had not settled. A measurement clears them.
         self._inherited = copy.deepcopy(
             _slice_commitments(self._get_credited(), state.accounted_until)
@@ -89,6 +87,11 @@ class Accounts:
         self._attempt_time = 0.0
         # The values of `state` without the running call.
         self._earlier_range, self._earlier_errors_kwh = state.unconfirmed, state.stored_errors_kwh
+
+    def replace_settings(self, settings: SiteSettings) -> None:
+        self._settings = settings
+        site = settings.create_planner_site([], 0)
+        self._bank = site if isinstance(site, sites.BatteryBank) else None
 
     def compute_pending_kwh(self, start: float) -> defaultdict[int, float]:
         """Return by job ID the credit for the commitments after `start`."""

@@ -1,6 +1,7 @@
 """The site as a library. Times are Unix seconds."""
 
 import asyncio
+import dataclasses
 import math
 import re
 from collections.abc import Awaitable, Callable, Sequence
@@ -13,6 +14,7 @@ from cerise.client import AsyncClient, Shift
 from cerise.config.alliance import Alliance
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
+from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.wire import ShiftChange
 from cerise.site.bookings import Bookings
 from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, Clocks, are_agreed
@@ -96,10 +98,8 @@ class Site:
         token = token.strip()
         self.settings = settings
         self.region = get_home_region(view.alliance, token)
-        for region in settings.sinks.keys() - view.list_destinations(self.region):
-            names = ", ".join(view.list_destinations(self.region))
-            raise InputError(f"sinks has the region {region!r}; use any of {names}")
         self._view = view
+        self.check_settings(settings)
         self._token = token
         self._on_shift = on_shift
         self._state_path = data_directory and data_directory / STATE_FILE_NAME
@@ -292,6 +292,24 @@ class Site:
             self._connect_client()
             await previous.close()
 
+    def check_settings(self, settings: SiteSettings) -> None:
+        """Raise InputError if `settings` name a region that the site cannot reach."""
+        destinations = self._view.list_destinations(self.region)
+        for region in settings.sinks.keys() - destinations:
+            names = ", ".join(destinations)
+            raise InputError(f"sinks has the region {region!r}; use any of {names}")
+
+    async def replace_settings(self, settings: SiteSettings) -> None:
+        """Continue with checked `settings` of the same `kind`, interval and `efficiency`.
+
+        Call `update_jobs` and `revise_setpoints` next.
+        """
+        async with self._planning_lock:
+            self._accounts.settle_energy(self._get_time())
+            self.settings = self._bookings.settings = self._timeline.settings = settings
+            self._workload.replace_settings(settings)
+            self._negotiator = dataclasses.replace(self._negotiator, settings=settings)
+
     def replace_jobs(
         self, jobs: Sequence[Job], start: int, delay_seconds: float = 0
     ) -> dict[str, str]:
@@ -374,13 +392,12 @@ class Site:
 
     def starts_remote_load(self, after: float, until: float) -> bool:
         """Return whether a setpoint with remote load starts in the future time (after, until]."""
-        return any(
-            after < each.start <= until and self._timeline.create_setpoint(each).remote_loads
-            for each in self._state.commitments
-        )
+        return self.has_shifts and self._timeline.starts_remote_load(after, until)
 
     def ends_setpoint(self, after: float, until: float) -> bool:
-        """Return whether a decided power ends in (after, until]."""
+        """Return whether a decided power, or a step of a shift, ends in (after, until]."""
+        if self.has_shifts and after // INTERVAL_SECONDS < until // INTERVAL_SECONDS:
+            return True
         return any(after < each.end <= until for each in self._state.commitments)
 
     def get_plan(self) -> SitePlan | None:

@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 import structlog
 
-from cerise.concurrency import run_until_first
+from cerise.concurrency import ChangeSignal, run_until_first
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.units import format_time
 from cerise.errors import CeriseError, InputError
@@ -27,7 +27,7 @@ from cerise.paths import path_exists
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS, ApplyCommand
 from cerise.site.clock import Clocks
 from cerise.site.controller import DECISION_LEAD_SECONDS, Site
-from cerise.site.directory import Inputs, SiteDirectory
+from cerise.site.directory import DaemonSettings, Inputs, SiteDirectory
 from cerise.site.forecasts import ForecastSource
 from cerise.site.forwarding import ReadingForwarder
 from cerise.site.job_list import HORIZON_SECONDS
@@ -61,6 +61,8 @@ _MAX_OPERATOR_LEAD_SECONDS = 300.0
 _APPLY_DURATION_COUNT = 500
 # The wait for an admission, and for a plan. It covers the timeout of a mixed-integer program.
 _SOLVER_TIMEOUT_SECONDS = 3.0
+# The settings that the daemon's components or its pending credits are built on.
+_RESTART_FIELDS = ("kind", "interval_minutes", "efficiency", "apply_command", "forward_readings")
 _logger = structlog.get_logger(__name__)
 
 
@@ -100,6 +102,8 @@ class SiteDaemon:
         # Held while the API writes to the history.
         self.history_lock = asyncio.Lock()
         self.settings = directory.load_site_settings()
+        # The next revision passes `settings` on to the site.
+        self._has_new_settings = False
         self._file_jobs = directory.load_file_jobs()
         self._saved_file_jobs = self._file_jobs if path_exists(directory.file_jobs_path) else None
         # The monotonic time until which the present writer of `jobs.toml` defers its reading.
@@ -108,6 +112,7 @@ class SiteDaemon:
         self._posted_jobs = directory.load_posted_jobs()
         # The plan is current while these counts of input changes are equal.
         self._change_count, self._planned_change_count = 1, 0
+        self._plan_request = ChangeSignal()
         load_kernel()
         # A history of an unknown format prevents the start.
         directory.history.list_series()
@@ -191,6 +196,16 @@ class SiteDaemon:
     def request_plan(self) -> None:
         """Plan again soon, because an input has changed."""
         self._change_count += 1
+        self._plan_request.notify_waiters()
+
+    def try_replace_settings(self, settings: DaemonSettings) -> bool:
+        """Revise the plan under `settings`. Return False instead if they need a new daemon."""
+        self.site.check_settings(settings)
+        if any(getattr(settings, x) != getattr(self.settings, x) for x in _RESTART_FIELDS):
+            return False
+        self.settings, self._has_new_settings = settings, True
+        self.request_plan()
+        return True
 
     def check_history(self) -> None:
         """Request a plan if the prices, or readings that affect the cost, have changed."""
@@ -284,6 +299,17 @@ class SiteDaemon:
             and not self.site.can_absorb_delay(start, APPLY_TIMEOUT_SECONDS)
         )
 
+    def _get_poll_seconds(self) -> float:
+        member = self._membership
+        return _POLL_SECONDS * (member.pacer.get_poll_factor() if member else 1)
+
+    async def _wait_for_poll_or_request(self) -> None:
+        """The usual poll is short, and lets consecutive changes share a revision."""
+        if (seconds := self._get_poll_seconds()) > _POLL_SECONDS:
+            await self._plan_request.wait_for_change(seconds)
+        else:
+            await asyncio.sleep(seconds)
+
     def _get_next_start(self) -> int:
         now, interval_seconds = (
             self.site.clock.get_time_seconds(),
@@ -331,7 +357,7 @@ class SiteDaemon:
                 is_catch_up = site.is_behind_plan and catch_up_count < _MAX_CATCH_UP_COUNT
                 is_due = has_new_inputs or is_catch_up or site.has_improved_plan
                 if not (is_due and self._may_start_revision()):
-                    await asyncio.sleep(_POLL_SECONDS)
+                    await self._wait_for_poll_or_request()
                     continue
                 catch_up_count = 0 if has_new_inputs else catch_up_count + is_catch_up
                 revision = self._make_revision(has_new_inputs)
@@ -349,8 +375,9 @@ class SiteDaemon:
         await self.site.revise_setpoints(start, has_new_inputs=has_new_inputs)
 
     def _may_start_revision(self) -> bool:
-        """In a fleet, only an urgent revision or the first may delay other sites' decisions."""
-        if (member := self._membership) is None or not self._planned_change_count:
+        """In a fleet, only an urgent revision or the first under new settings may delay others."""
+        is_first = not self._planned_change_count or self._has_new_settings
+        if (member := self._membership) is None or is_first:
             return True
         return self._is_plan_urgent() or member.pacer.try_start_revision(member.site_index)
 
@@ -388,7 +415,7 @@ class SiteDaemon:
         history_time_ns = _get_file_time_ns(history_path)
         planned_time_ns = previous_time_ns = _get_file_time_ns(inputs_path)
         while True:
-            await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.sleep(self._get_poll_seconds())
             time_ns = _get_file_time_ns(inputs_path)
             if planned_time_ns != time_ns == previous_time_ns:
                 planned_time_ns = time_ns
@@ -415,7 +442,7 @@ class SiteDaemon:
         previous = site.clock.get_time_seconds()
         was_connected, retry_time, failure_retry_time = True, math.inf, math.inf
         while True:
-            await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.sleep(self._get_poll_seconds())
             now = site.clock.get_time_seconds()
             is_connected = site.is_gateway_connected
             if is_connected and site.has_unconfirmed_shifts and retry_time == math.inf:
@@ -443,7 +470,7 @@ class SiteDaemon:
         site, was_connected = self.site, True
         previous = site.clock.get_time_seconds()
         while True:
-            await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.sleep(self._get_poll_seconds())
             now, is_connected = site.clock.get_time_seconds(), site.is_gateway_connected
             if (
                 was_connected and not is_connected and self._has_unstarted_remote_load()
@@ -532,6 +559,9 @@ class SiteDaemon:
             _logger.error("jobs_not_saved", reason=str(error))
 
     async def _update_inputs(self, start: int) -> None:
+        if self._has_new_settings:
+            self._has_new_settings = False
+            await self.site.replace_settings(self.settings)
         for source in self._sources:
             source.discard_forecasts()
         self._read_job_file(start)

@@ -39,6 +39,9 @@ class JobList:
         self.accepted_jobs = {each.job for each in state.jobs if each.is_active}
         self.deferred_jobs: list[Job] = []
 
+    def replace_settings(self, settings: SiteSettings) -> None:
+        self._settings = settings
+
     def check_additions(self, jobs: Sequence[Job], start: int) -> None:
         """Raise InputError if a job outside `accepted_jobs` is invalid, or makes `jobs` invalid."""
         for job in jobs:

@@ -227,7 +227,8 @@ class Negotiator:
         has_price = ~np.isnan(prices[home_region])
         home_prices = np.where(has_price, prices[home_region], np.nanmean(prices[home_region]))
         now = self.clock.get_time_seconds()
-        first_start = max(now - now % INTERVAL_SECONDS, origin + home_count * step)
+        # The rest of the running interval can be booked, from its present step on.
+        first_start = max(now - now % step, origin + home_count * step)
         last_start = now + HORIZON_INTERVAL_COUNT * INTERVAL_SECONDS - step
         is_bookable = has_price & (first_start <= starts) & (starts <= last_start)
         remote_prices = {

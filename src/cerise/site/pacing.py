@@ -23,6 +23,10 @@ _LEAD_UPDATE_SECONDS = 1.0
 # Covers a plan's writes. More time without the CPU is a pause or a stall, not that plan's cost.
 _MAX_BLOCKED_SECONDS = 0.25
 
+# A worker with more sites polls each of them less often, so that its polls take a constant time.
+_FULL_POLL_RATE_SITE_COUNT = 250
+_MAX_POLL_FACTOR = 4.0
+
 _Result = TypeVar("_Result")
 
 
@@ -78,6 +82,10 @@ class Pacer:
     def remove_site(self, site_index: int) -> None:
         self._plan_seconds.pop(site_index, None)
         self._reserved_seconds.pop(site_index, None)
+
+    def get_poll_factor(self) -> float:
+        """Return the multiple of a single site's time between two polls."""
+        return min(max(len(self._plan_seconds) / _FULL_POLL_RATE_SITE_COUNT, 1), _MAX_POLL_FACTOR)
 
     def get_lead_seconds(self, site_index: int) -> float:
         """Return the time beyond their spacing that the sites below `site_index` need to decide."""

@@ -169,7 +169,7 @@ class ShiftRequester:
             ):
                 request = self._create_replacement(shift_id, part, earliest_start)
                 # No setpoint may use the rest meanwhile. After a refusal, a listing restores it.
-                booking.start, booking.end, booking.power_kw = part.start, part.end, part.power_kw
+                bookings.shrink_booking(shift_id, part)
                 bookings.by_id[request.id] = part
                 requests.append(request)
         if requests:

@@ -31,7 +31,7 @@ class Timeline:
     def __init__(
         self, settings: SiteSettings, state: SiteState, bookings: Bookings, clock: SchedulingClock
     ) -> None:
-        self._settings = settings
+        self.settings = settings
         self._state = state
         self._bookings = bookings
         self._clock = clock
@@ -55,12 +55,22 @@ class Timeline:
         ]
 
     def create_setpoint(self, commitment: Commitment) -> Setpoint:
-        """Return all of `commitment` as the shifts that the site holds now allow."""
-        return _create_setpoint(commitment, self._assign_loads(commitment))
+        """Return the mean of `commitment` as the shifts that the site holds now allow."""
+        setpoints = [_create_setpoint(*each) for each in self._assign_loads(commitment)]
+        return compute_mean_setpoint(setpoints) if setpoints[1:] else setpoints[0]
+
+    def starts_remote_load(self, after: float, until: float) -> bool:
+        """Return whether a setpoint with remote load starts in the future time (after, until]."""
+        return any(
+            loads and after < part.start <= until
+            for each in self._state.commitments
+            if each.start <= until and after < each.end
+            for part, loads in self._assign_loads(each)
+        )
 
     def compute_means(self, commitments: list[Commitment]) -> list[Setpoint]:
         """Return one setpoint for each interval of `commitments`."""
-        step = self._settings.interval_seconds
+        step = self.settings.interval_seconds
         return [
             compute_mean_setpoint(list(map(self.create_setpoint, group)))
             for _, group in itertools.groupby(commitments, lambda each: each.start // step)
@@ -72,8 +82,9 @@ class Timeline:
         return {
             load.shift_id
             for each in self._state.commitments
-            if each.start - window_seconds <= now < each.end
-            for load in self._assign_loads(each)
+            for part, loads in self._assign_loads(each)
+            if part.start - window_seconds <= now < part.end
+            for load in loads
         }
 
     def exceeds_cap_after(self, start: int) -> bool:
@@ -81,10 +92,12 @@ class Timeline:
         return any(each.end > start and self._exceeds_cap(each) for each in self._state.commitments)
 
     def _exceeds_cap(self, commitment: Commitment) -> bool:
-        return abs(commitment.power_kw) > self._settings.power_cap_kw * _ROUNDING_FACTOR
+        return abs(commitment.power_kw) > self.settings.power_cap_kw * _ROUNDING_FACTOR
 
-    def _assign_loads(self, commitment: Commitment) -> list[RemoteLoad]:
-        return self._bookings.list_remote_loads(commitment, self._clock.get_time_seconds())
+    def _assign_loads(self, commitment: Commitment) -> list[tuple[Commitment, list[RemoteLoad]]]:
+        bookings, now = self._bookings, self._clock.get_time_seconds()
+        parts = bookings.split_commitment(commitment)
+        return [(each, bookings.list_remote_loads(each, now)) for each in parts]
 
     def _split_commitment(
         self, commitment: Commitment, past_end: int
@@ -99,7 +112,8 @@ class Timeline:
                 loads_by_start |= {max(span.start, first): span.loads, span.end: []}
         changes = [each for each in loads_by_start.items() if each[0] < min(past_end, end)]
         if past_end < end:
-            changes.append((max(past_end, first), self._assign_loads(commitment)))
+            parts = self._assign_loads(commitment)
+            changes += [(max(past_end, x.start), loads) for x, loads in parts if past_end < x.end]
         changes = [next(group) for _, group in itertools.groupby(changes, lambda each: each[1])]
         ends = [start for start, _ in changes[1:]] + [end]
         return [

@@ -100,6 +100,12 @@ class Workload:
         # Whether an admission may run a mixed-integer program, which takes seconds.
         self.may_search = True
 
+    def replace_settings(self, settings: SiteSettings) -> None:
+        """Keep the kind and the interval. The next `replace_jobs` repeats the admissions."""
+        self._settings = settings
+        self.accounts.replace_settings(settings)
+        self.job_list.replace_settings(settings)
+
     def create_draft(self) -> "Workload":
         """Return a copy for another thread. It shares only what is never changed in place."""
         state = self._state
@@ -117,7 +123,7 @@ class Workload:
     def encode_inputs(self) -> object:
         """Return a value that is equal for two workloads only if their plans are."""
         errors_kwh = self.accounts.compute_stored_errors(self._state.decided_until)
-        return encode_solver_inputs(self._state), errors_kwh
+        return encode_solver_inputs(self._state), errors_kwh, self._settings
 
     @contextlib.asynccontextmanager
     async def precompute_change(
@@ -484,7 +490,7 @@ class Workload:
         compute = functools.partial(self._solve_admissions, candidates, start, earliest_starts)
         if self._results is None:
             return compute()
-        arguments = [each.job_id for each in candidates], start, earliest_starts
+        arguments = [each.job_id for each in candidates], start, earliest_starts, self._settings
         return self._results.get_or_compute(self._state, arguments, compute)
 
     def _solve_admissions(
