@@ -21,9 +21,9 @@ from cerise.config.alliance import Role
 from cerise.errors import CeriseError
 
 REGIONS = ("north", "central", "south")
-# The home region of each fleet, and the number of its first site.
-FIRST_SITE_BY_REGION = {"north": 0, "south": 100}
-SITE_COUNT, CAP_KW, MOVABLE_KW, PERIOD_SECONDS = 16, 3000, 2000, 20
+# The home region of each fleet, and its site numbers.
+DATA_CENTERS_BY_REGION = {"north": range(16), "south": range(100, 116)}
+CAP_KW, MOVABLE_KW = 3000, 2000
 _LINES = (("north", "central"), ("central", "south"), ("north", "south"))
 _TOPOLOGY = f"""
 region = [{", ".join(f'{{ name = "{name}" }}' for name in REGIONS)}]
@@ -41,7 +41,6 @@ owner = "b"
     )
 }
 [training]
-period_seconds = {PERIOD_SECONDS}
 grace_seconds = 1
 collection_timeout_seconds = 15
 parameter_set = "insecure-test"
@@ -50,9 +49,9 @@ trainer = "regression"
 """
 # It follows the setpoints after up to 0.9 s. With a second argument, a tenth of the calls fail.
 _EQUIPMENT = """#!/bin/bash
-path=${@: -1}; content=$(tr -d '\\n' < "$path"); sleep 0.$((RANDOM % 10))
+path=${@: -1}; content=$(< "$path"); sleep 0.$((RANDOM % 10))
 if [ $# = 2 ] && ((RANDOM % 20 == 0)); then exit 199; fi
-echo "$(date +%s.%N) $content" >> "$(dirname "$path")/applied.log"
+echo "$EPOCHREALTIME $content" >> "${path%/*}/applied.log"
 if [ $# = 2 ] && ((RANDOM % 20 == 0)); then exit 1; fi
 """
 
@@ -66,8 +65,14 @@ def has_sinks(site: int) -> bool:
     return site % 3 == 0
 
 
-def _format_time(seconds: float) -> str:
+def format_time(seconds: float) -> str:
     return datetime.fromtimestamp(int(seconds), UTC).isoformat()
+
+
+def format_toml_fields(fields: dict[str, object]) -> str:
+    """JSON has the syntax of TOML values, except for its separator of keys."""
+    separators = ", ", " = "
+    return "".join(f"{key} = {json.dumps(fields[key], separators=separators)}\n" for key in fields)
 
 
 def _run_command(*arguments: object) -> None:
@@ -75,17 +80,23 @@ def _run_command(*arguments: object) -> None:
 
 
 class Campaign:
-    def __init__(self, directory: Path, seed: int, duration_seconds: float) -> None:
+    _period_seconds = 20
+
+    def __init__(
+        self, directory: Path, seed: int, duration_seconds: float, sites_by_region: dict[str, range]
+    ) -> None:
         directory.mkdir()
+        self._sites_by_region = sites_by_region
         self._directory, self._seed = directory, seed
         self._duration_seconds = duration_seconds
         self._processes: dict[str, subprocess.Popen] = {}
         self._stop_event = threading.Event()
-        (directory / "topology.toml").write_text(_TOPOLOGY)
+        topology = f"{_TOPOLOGY}period_seconds = {self._period_seconds}\n"
+        (directory / "topology.toml").write_text(topology)
         _run_command("init", directory / "cluster", "--topology", directory / "topology.toml")
         self._cluster = LocalCluster(directory / "cluster")
         (directory / "equipment").write_text(_EQUIPMENT)
-        for region in FIRST_SITE_BY_REGION:
+        for region in sites_by_region:
             self._create_fleet(region)
 
     def run_faults(self) -> None:
@@ -95,14 +106,12 @@ class Campaign:
             for region in REGIONS:
                 self._owner.change_sink("hall", region, SinkOffer(power_kw=8000, price=1))
             try:
-                for region in FIRST_SITE_BY_REGION:
-                    self._start_fleet(region)
                 self._end_time = time.time() + self._duration_seconds
-                self._run_steps(self._post_input, self._change_limit, self._inject_fault)
+                self._run_fleets()
                 # The last jobs end, and their sites decide once more.
                 time.sleep(30)
                 self._write_note("end")
-                self._record_jobs(random.Random())
+                self._record_jobs(random.Random(), pause_seconds=0)
                 options = ["--cluster", self._cluster.path, "--operator", "a", "--timeout", "60s"]
                 _run_command(
                     "shift", "export", *options, "--output", self._directory / "shifts.csv"
@@ -110,6 +119,14 @@ class Campaign:
             finally:
                 for process in self._processes.values():
                     process.kill()
+
+    def _run_fleets(self) -> None:
+        for region in self._sites_by_region:
+            self._start_fleet(region)
+        self._run_steps(
+            *(self._post_input, self._change_limit, self._inject_fault),
+            *(self._record_jobs, self._interrupt_training),
+        )
 
     def _run_steps(self, *steps: Callable[[random.Random], None]) -> None:
         def repeat_step(index: int, step: Callable[[random.Random], None]) -> None:
@@ -120,7 +137,6 @@ class Campaign:
             finally:
                 self._stop_event.set()
 
-        steps = (*steps, self._record_jobs, self._interrupt_training)
         with ThreadPoolExecutor(len(steps)) as executor:
             list(executor.map(repeat_step, range(len(steps)), steps))
 
@@ -129,27 +145,35 @@ class Campaign:
             file.write(json.dumps({"type": note_type, "time": time.time(), **fields}) + "\n")
 
     def _list_sites(self) -> list[tuple[str, int]]:
-        firsts = FIRST_SITE_BY_REGION.items()
-        return [(region, first + index) for region, first in firsts for index in range(SITE_COUNT)]
+        return [(region, site) for region, sites in self._sites_by_region.items() for site in sites]
 
     def _create_fleet(self, region: str) -> None:
-        path, first = self._directory / region, FIRST_SITE_BY_REGION[region]
+        path, numbers = self._directory / region, self._sites_by_region[region]
         cluster, token_path = ("--cluster", self._cluster.path), path.with_suffix(".token")
-        sites = ("--sites", f"{first}-{first + SITE_COUNT - 1}")
+        sites = ("--sites", f"{numbers[0]}-{numbers[-1]}")
         options = ("--operator", "a", "--role", "fleet", "--region", region, "--output", token_path)
         _run_command("token", "issue", *cluster, *sites, *options)
         _run_command("fleet", "init", path, *cluster, "--token-file", token_path)
-        powers = ("--power-cap", f"{CAP_KW}kW", "--movable", f"{MOVABLE_KW}kW")
-        command = ("--apply-command", f"bash {self._directory / 'equipment'}")
-        _run_command("fleet", "add", path, *sites, "--kind", "data_center", *powers, *command)
-        sinks = ", ".join(f'{other} = "hall"' for other in REGIONS if other != region)
-        for site in range(first, first + SITE_COUNT):
-            settings_path = path / f"sites/{site}/site.toml"
-            lines = [x for x in settings_path.read_text().splitlines() if not x.startswith("sinks")]
-            text = "\n".join(lines + [f"sinks = {{ {sinks} }}"] * has_sinks(site))
-            if is_unreliable(site):
-                text = text.replace('equipment"', 'equipment", "unreliable"')
-            settings_path.write_text(text + "\n")
+        options = ("--kind", "data_center", "--power-cap", f"{CAP_KW}kW")
+        _run_command("fleet", "add", path, *sites, *options)
+        for site in numbers:
+            command = [
+                "bash",
+                f"{self._directory}/equipment",
+                *["unreliable"] * is_unreliable(site),
+            ]
+            settings = self._create_settings(region, site)
+            self._write_note("site", site=site, region=region, **settings)
+            text = format_toml_fields(settings | {"apply_command": command})
+            (path / f"sites/{site}/site.toml").write_text(text)
+
+    def _create_settings(self, region: str, site: int) -> dict[str, object]:
+        sinks = {other: "hall" for other in REGIONS if other != region and has_sinks(site)}
+        powers = {"power_cap_kw": CAP_KW, "movable_kw": MOVABLE_KW}
+        return {"kind": "data_center", **powers, "sinks": sinks}
+
+    def _get_fleet_command(self) -> list[str]:
+        return [sys.executable, "-m", "cerise"]
 
     def _start_fleet(self, region: str) -> None:
         path = self._directory / region
@@ -157,7 +181,7 @@ class Campaign:
             path.with_suffix(".out").open("a") as output,
             path.with_suffix(".log").open("a") as log,
         ):
-            arguments = [sys.executable, "-m", "cerise", "fleet", "run", path]
+            arguments = [*self._get_fleet_command(), "fleet", "run", path]
             self._processes[region] = subprocess.Popen(arguments, stdout=output, stderr=log)
 
     def _call_site(self, region: str, site: int, name: str, body: object = None) -> dict | None:
@@ -178,7 +202,7 @@ class Campaign:
         (home, site), now = generator.choice(self._list_sites()), time.time()
         for region in REGIONS:
             prices = [generator.uniform(10, 100) + 150 * (region == home) for _ in range(24)]
-            fields = {"unit": "EUR/MWh", "start": _format_time(now // 300 * 300), "prices": prices}
+            fields = {"unit": "EUR/MWh", "start": format_time(now // 300 * 300), "prices": prices}
             body = {"region": region, "interval_minutes": 5, **fields}
             self._call_site(home, site, "prices", body)
         deadline = min(now + generator.uniform(300, 1200), self._end_time)
@@ -189,8 +213,8 @@ class Campaign:
             "name": f"job-{int(1000 * now)}",
             "max_power_kw": power_kw,
             "energy_kwh": round(power_kw * (deadline - now) / 3600 * generator.uniform(0.2, 0.8)),
-            "release": _format_time(now),
-            "deadline": _format_time(deadline),
+            "release": format_time(now),
+            "deadline": format_time(deadline),
         }
         if generator.random() < 0.2:
             job["regions"] = generator.choice(([], ["central"]))
@@ -201,25 +225,27 @@ class Campaign:
         self._write_note("job", site=site, job=job)
         self._record_response(site, self._call_site(home, site, "jobs", {"jobs": [job]}))
 
-    def _post_limit(self, home: str, site: int, start: float) -> None:
-        window = {"start": _format_time(start), "end": _format_time(start + 300)}
-        if self._call_site(home, site, "limits", {"limits": [{**window, "import_kw": 1500}]}):
-            self._write_note("site_limit", site=site, start=start, end=start + 300, power_kw=1500)
+    def _post_limit(self, home: str, site: int, start: float, power_kw: float = 1500) -> None:
+        window = {"start": format_time(start), "end": format_time(start + 300)}
+        if self._call_site(home, site, "limits", {"limits": [{**window, "import_kw": power_kw}]}):
+            fields = {"start": start, "end": start + 300, "power_kw": power_kw}
+            self._write_note("site_limit", site=site, **fields)
 
     def _record_response(self, site: int, response: dict | None) -> None:
         if response is not None:
             jobs = {each["job"]["name"]: each["is_admitted"] for each in response["jobs"]}
             self._write_note("admissions", site=site, jobs=jobs)
 
-    def _record_jobs(self, _generator: random.Random) -> None:
+    def _record_jobs(self, _generator: random.Random, pause_seconds: float = 0.3) -> None:
         for home, site in self._list_sites():
+            if pause_seconds and self._stop_event.wait(pause_seconds):
+                return
             self._record_response(site, self._call_site(home, site, "jobs"))
-            time.sleep(0.3)
 
     def _change_limit(self, generator: random.Random) -> None:
         """Curtail a line or a sink, wait until that is applied, and raise it again."""
         time.sleep(generator.uniform(2, 15))
-        source = generator.choice(list(FIRST_SITE_BY_REGION))
+        source = generator.choice(list(self._sites_by_region))
         line = "-".join(generator.choice([regions for regions in _LINES if source in regions]))
         sink_region = generator.choice((None, None, *REGIONS))
 
@@ -251,14 +277,14 @@ class Campaign:
         if not self._stop_event.wait(generator.uniform(100, 300)):
             name = f"operator-{generator.choice('ab')}"
             self._cluster.kill_node(name)
-            self._stop_event.wait(6 * PERIOD_SECONDS)
+            self._stop_event.wait(6 * self._period_seconds)
             self._cluster.start_node(name, wait=False)
 
     def _inject_fault(self, generator: random.Random) -> None:
         time.sleep(generator.uniform(2, 12))
         kind = generator.choice(("fleet", "fleet", "gateway", "gateways", "leader", "region"))
         signal_number = generator.choice((signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP))
-        region = generator.choice(list(FIRST_SITE_BY_REGION) if kind == "fleet" else REGIONS)
+        region = generator.choice(list(self._sites_by_region) if kind == "fleet" else REGIONS)
         seconds, start_time = generator.choice((0.1, 1, 4, 15)), time.time()
         if kind == "fleet":
             signal_number = generator.choice((signal_number, signal_number, signal.SIGTERM))
@@ -288,9 +314,12 @@ class Campaign:
             return
         process.wait()
         for path in sorted(self._directory.glob(f"{region}/sites/*/data/state.json")):
-            if is_unreliable(int(path.parents[1].name)) and generator.random() < 0.3:
+            site = int(path.parents[1].name)
+            # Without its state, a bank needs a measurement of its energy.
+            is_bank = self._create_settings(region, site)["kind"] == "battery_bank"
+            if is_unreliable(site) and not is_bank and generator.random() < 0.3:
                 path.unlink()
-                self._write_note("state_loss", site=int(path.parents[1].name))
+                self._write_note("state_loss", site=site)
         self._start_fleet(region)
 
     def _signal_nodes(

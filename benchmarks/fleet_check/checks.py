@@ -4,15 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from benchmarks.fleet_check.campaign import (
-    CAP_KW,
-    FIRST_SITE_BY_REGION,
-    MOVABLE_KW,
-    PERIOD_SECONDS,
-    SITE_COUNT,
-    has_sinks,
-    is_unreliable,
-)
+from benchmarks.fleet_check.campaign import has_sinks, is_unreliable
 from benchmarks.fleet_check.record import Fields, Record, parse_time
 
 Violations = Iterator[tuple[str, str]]
@@ -37,13 +29,10 @@ def _get_release_time(shift: Fields) -> float:
 def _list_outages(record: Record, site: int | None = None) -> list[tuple[float, float]]:
     """Return the times of all faults, or of those of the fleet of `site`, with their recovery."""
     return [
-        (fault["start"], fault["time"] + _RECOVERY_SECONDS)
-        for fault in record.list_notes("fault")
+        (fault["start"], fault["time"] + _RECOVERY_SECONDS + fault.get("restart_seconds", 0))
+        for fault in record.faults
         if site is None
-        or (
-            fault["kind"] == "fleet"
-            and 0 <= site - FIRST_SITE_BY_REGION[fault["region"]] < SITE_COUNT
-        )
+        or (fault["kind"], fault["region"]) == ("fleet", record.settings_by_site[site]["region"])
     ]
 
 
@@ -64,18 +53,36 @@ def _sum_gaps(start: float, end: float, spans: list[tuple[float, float]]) -> flo
 
 
 def _list_setpoint_spans(record: Record, site: int) -> list[tuple[float, float]]:
-    return [(each["start"], each["end"]) for each in record.segments if each["site"] == site]
+    return [(each["start"], each["end"]) for each in record.segments_by_site[site]]
 
 
 def _check_setpoint_gaps(record: Record) -> Violations:
     """From its first setpoint on, a site has one whenever its fleet runs."""
     end_time = record.list_notes("end")[0]["time"]
-    for first_site in FIRST_SITE_BY_REGION.values():
-        for site in range(first_site, first_site + SITE_COUNT):
-            spans = _list_setpoint_spans(record, site)
-            start_time = min(spans)[0] if spans else 0
-            for gap in _list_gaps(start_time, end_time, spans + _list_outages(record, site)):
-                yield "setpoint_missing", f"site {site} from {gap[0]} to {gap[1]}"
+    for site in record.settings_by_site:
+        spans = _list_setpoint_spans(record, site)
+        start_time = min(spans)[0] if spans else 0
+        for gap in _list_gaps(start_time, end_time, spans + _list_outages(record, site)):
+            yield "setpoint_missing", f"site {site} from {gap[0]} to {gap[1]}"
+
+
+def _check_banks(record: Record) -> Violations:
+    """A simulated meter follows each bank's energy, which starts at half of its capacity."""
+    for site, settings in record.settings_by_site.items():
+        if settings["kind"] != "battery_bank":
+            continue
+        stored_kwh, efficiency = settings["capacity_kwh"] / 2, settings["efficiency"]
+        for segment in record.segments_by_site[site]:
+            energy_kwh = segment["home_kw"] * (segment["end"] - segment["start"]) / 3600
+            stored_kwh += energy_kwh * (efficiency if energy_kwh > 0 else 1 / efficiency)
+            excess_kwh = max(settings["min_kwh"] - stored_kwh, stored_kwh - settings["max_kwh"])
+            if excess_kwh > _ENERGY_TOLERANCE_KWH:
+                yield "bank_outside_bounds", f"{stored_kwh} kWh after {segment}"
+                break
+
+
+def _get_total_kw(segment: Fields) -> float:
+    return segment["home_kw"] + sum(load["power_kw"] for load in segment["remote_loads"])
 
 
 def _check_remote_loads(record: Record) -> Violations:
@@ -95,9 +102,14 @@ def _check_remote_loads(record: Record) -> Violations:
                 or bool(shift["sink"]) != has_sinks(site)
             ):
                 yield "load_outside_shift", description
-        remote_kw, total_kw = power_by_shift.total(), sum(segment["job_power_kw"].values())
-        excess_kw = abs(segment["home_kw"] + remote_kw - total_kw)
-        if max(remote_kw - MOVABLE_KW, total_kw - CAP_KW, excess_kw) > _POWER_TOLERANCE_KW:
+        settings, total_kw = record.settings_by_site[site], _get_total_kw(segment)
+        is_bank = settings["kind"] == "battery_bank"
+        excesses_kw = (
+            power_by_shift.total() - settings.get("movable_kw", 0),
+            abs(total_kw) - settings["power_cap_kw"],
+            0 if is_bank else abs(total_kw - sum(segment["job_power_kw"].values())),
+        )
+        if max(excesses_kw) > _POWER_TOLERANCE_KW:
             yield "site_power", repr(segment)
 
 
@@ -127,11 +139,10 @@ def _check_site_limits(record: Record) -> Violations:
             if note["site"] == limit["site"] and note["time"] > limit["time"]
         ]
         end = min([limit["end"], *loss_times])
-        for segment in record.segments:
+        for segment in record.segments_by_site[limit["site"]]:
             if (
-                segment["site"] == limit["site"]
-                and max(segment["start"], limit["start"]) < min(segment["end"], end)
-                and sum(segment["job_power_kw"].values()) > limit["power_kw"] + _POWER_TOLERANCE_KW
+                max(segment["start"], limit["start"]) < min(segment["end"], end)
+                and _get_total_kw(segment) > limit["power_kw"] + _POWER_TOLERANCE_KW
             ):
                 yield "site_limit_exceeded", f"{segment}: {limit}"
 
@@ -175,8 +186,7 @@ def _find_admissions(record: Record) -> dict[tuple[int, str], list[bool]]:
 
 def _compute_rounding_seconds(record: Record, note: Fields) -> float:
     """A site credits whole seconds, which can misplace each change of a job's power by one."""
-    job = note["job"]
-    segments = [each for each in record.segments if each["site"] == note["site"]]
+    job, segments = note["job"], record.segments_by_site[note["site"]]
     powers_kw = [0, *(each["job_power_kw"].get(job["name"], 0) for each in segments), 0]
     return sum(abs(after - before) for before, after in pairwise(powers_kw)) / job["max_power_kw"]
 
@@ -186,22 +196,29 @@ def _compute_excused_seconds(record: Record, note: Fields) -> float:
 
     That is the rounding, and the time without a setpoint during a fault of its fleet.
     """
-    window = note["time"], parse_time(note["job"]["deadline"])
+    release, deadline = (parse_time(note["job"][name]) for name in ("release", "deadline"))
+    window = max(note["time"], release), deadline
     spans, outages = _list_setpoint_spans(record, note["site"]), _list_outages(record, note["site"])
     downtime_seconds = _sum_gaps(*window, spans) - _sum_gaps(*window, spans + outages)
     return downtime_seconds + _compute_rounding_seconds(record, note)
 
 
+def _get_efficiency(record: Record, note: Fields) -> float:
+    return record.settings_by_site[note["site"]].get("efficiency", 1)
+
+
 def list_all_shortfalls(record: Record) -> Iterator[tuple[float, Fields]]:
-    """Yield each job that a site has listed, with its lacking energy in seconds at full power."""
+    """Yield each due job that a site has listed, with what it lacks in seconds at full power."""
+    end_time = record.list_notes("end")[0]["time"]
     admissions, energy_by_job = _find_admissions(record), Counter()
     for segment in record.segments:
         for name, power_kw in segment["job_power_kw"].items():
             energy_by_job[segment["site"], name] += power_kw * (segment["end"] - segment["start"])
     for note in record.list_notes("job"):
         job, key = note["job"], (note["site"], note["job"]["name"])
-        if admissions[key]:
-            yield (3600 * job["energy_kwh"] - energy_by_job[key]) / job["max_power_kw"], note
+        if admissions[key] and parse_time(job["deadline"]) <= end_time:
+            drawn_kwh = job["energy_kwh"] / _get_efficiency(record, note)
+            yield (3600 * drawn_kwh - energy_by_job[key]) / job["max_power_kw"], note
 
 
 def list_shortfalls(record: Record) -> Iterator[tuple[float, Fields]]:
@@ -216,13 +233,15 @@ def _check_reported_shortfalls(record: Record) -> Violations:
     """Whatever has failed, the decision that ends a job states all that the job lacks."""
     for seconds, note in list_all_shortfalls(record):
         job, deadline = note["job"], parse_time(note["job"]["deadline"])
-        decisions = [each for each in record.decisions if each["site"] == note["site"]]
-        later = [each for each in decisions if each["start"] >= deadline]
+        later = [
+            each for each in record.decisions_by_site[note["site"]] if each["start"] >= deadline
+        ]
         # A fleet that is down at that decision makes it up without printing it.
         if later and (last := min(later, key=lambda each: each["start"]))["start"] < deadline + 300:
             lacking_seconds = seconds - _compute_rounding_seconds(record, note)
             reported_kwh = last["missed_kwh"].get(job["name"], 0) + _ENERGY_TOLERANCE_KWH
-            if lacking_seconds * job["max_power_kw"] / 3600 > reported_kwh:
+            power_kw = job["max_power_kw"] * _get_efficiency(record, note)
+            if lacking_seconds * power_kw / 3600 > reported_kwh:
                 yield "shortfall_unreported", f"{seconds:.1f} s at full power: {note}, {last}"
 
 
@@ -251,7 +270,8 @@ def _check_models(record: Record) -> Violations:
         if "version" not in decision:
             continue
         elapsed_seconds = decision["start"] - _MAX_LEAD_SECONDS - record.start_time_seconds
-        if max(decision["age"], elapsed_seconds // PERIOD_SECONDS - decision["version"]) > 3:
+        elapsed_count = elapsed_seconds // record.period_seconds
+        if max(decision["age"], elapsed_count - decision["version"]) > 3:
             yield "model_age", repr(decision)
         if decision["version"] < version_by_site[decision["site"]]:
             yield "model_order", repr(decision)
@@ -263,7 +283,7 @@ def find_violations(record: Record) -> dict[str, list[str]]:
     for check in (
         *(_check_remote_loads, _check_limits, _check_site_limits),
         *(_check_held_capacity, _check_jobs, _check_models),
-        *(_check_setpoint_gaps, _check_reported_shortfalls),
+        *(_check_setpoint_gaps, _check_reported_shortfalls, _check_banks),
     ):
         for name, description in check(record):
             violations[name].append(description)
@@ -274,11 +294,14 @@ def find_violations(record: Record) -> dict[str, list[str]]:
 
 def summarize_record(record: Record) -> dict[str, object]:
     used_ids = {load["shift_id"] for each in record.segments for load in each["remote_loads"]}
-    delays = sorted(seconds for seconds, _ in _list_release_delays(record))
+    delays = sorted(seconds for seconds, _ in _list_release_delays(record)) or [0]
     shortfalls = [seconds for seconds, _ in list_shortfalls(record)]
     excused = [_compute_excused_seconds(record, note) for _, note in list_shortfalls(record)]
     return {
-        "faults": Counter(note["kind"] for note in record.list_notes("fault")),
+        "sites": Counter(each["kind"] for each in record.settings_by_site.values()),
+        "faults": Counter(note["kind"] for note in record.faults),
+        "solver_faults": Counter(note["mode"] for note in record.list_notes("solver_fault")),
+        "site_limits": len(record.list_notes("site_limit")),
         "curtailments": len(record.list_notes("limit")),
         "shifts": Counter(f"{each['status']} {each['reason']}" for each in record.shifts.values()),
         "shifts_with_load": len(used_ids),

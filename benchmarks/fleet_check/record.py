@@ -4,8 +4,10 @@ import csv
 import json
 import math
 import re
+from collections import defaultdict
 from dataclasses import dataclass
 from datetime import datetime
+from functools import cached_property
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -25,9 +27,33 @@ class Record:
     # Of each decision, its `site`, `start`, `missed_kwh`, and with a model `version` and `age`.
     decisions: list[Fields]
     start_time_seconds: float
+    period_seconds: float
+
+    @cached_property
+    def settings_by_site(self) -> dict[int, Fields]:
+        return {note["site"]: note for note in self.list_notes("site")}
+
+    @cached_property
+    def segments_by_site(self) -> dict[int, list[Fields]]:
+        return _group_by_site(self.segments)
+
+    @cached_property
+    def decisions_by_site(self) -> dict[int, list[Fields]]:
+        return _group_by_site(self.decisions)
+
+    @cached_property
+    def faults(self) -> list[Fields]:
+        return self.list_notes("fault")
 
     def list_notes(self, note_type: str) -> list[Fields]:
         return [note for note in self.notes if note["type"] == note_type]
+
+
+def _group_by_site(items: list[Fields]) -> dict[int, list[Fields]]:
+    groups = defaultdict(list)
+    for each in items:
+        groups[each["site"]].append(each)
+    return groups
 
 
 def parse_time(text: str) -> float:
@@ -82,6 +108,7 @@ def load_record(directory: Path) -> Record:
         if shift["replaces"]:
             shifts[shift["replaces"]]["successor"] = shift["id"]
     lines = [line for path in directory.glob("*.out") for line in path.read_text().splitlines()]
+    alliance = load_alliance(directory / "cluster")
     return Record(
         [
             part
@@ -92,5 +119,6 @@ def load_record(directory: Path) -> Record:
         shifts,
         notes,
         [_parse_decision(line) for line in lines if line.startswith("site ")],
-        load_alliance(directory / "cluster").start_time_seconds,
+        alliance.start_time_seconds,
+        alliance.topology.training.period_seconds,
     )
