@@ -21,12 +21,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from benchmarks.stored_shifts import administration, limits, reads
-from benchmarks.stored_shifts.daemons import DaemonPlan, Listing
+from benchmarks.stored_shifts.daemons import Listing, collect_listings, start_daemons
 from benchmarks.stored_shifts.generation import (
     DAEMON_COUNT,
-    FIRST_DAEMON_SITE_INDEX,
     OPERATOR_COUNT,
-    compute_site_keys,
     copy_cluster,
     generate_history,
 )
@@ -41,7 +39,6 @@ from cerise.bench.affinity import (
 from cerise.bench.checker.checks import find_violations
 from cerise.bench.checker.timing import Timeline
 from cerise.bench.network import WideAreaNetwork
-from cerise.bench.workers import WorkerProcess
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
@@ -68,7 +65,6 @@ training = {{ enabled = false }}
 """
 ROUND_TRIP_MS = 30
 HISTORY_RATE = 15_000
-_DAEMONS_PER_PROCESS = 750
 # For the commands and the daemons, on a machine with MIN_CORE_COUNT cores.
 _CLIENT_CORE_COUNT = 5
 _WARM_UP_SECONDS = 5
@@ -133,22 +129,6 @@ def run_operation(run: Run, name: str, operation: Operation) -> Result:
     return Result(name, start_time, time.monotonic(), run.figures, error)
 
 
-def start_daemons(
-    stack: ExitStack, cluster: LocalCluster, count: int, busy_count: int
-) -> list[WorkerProcess]:
-    """The first `busy_count` daemons list sites that have thousands of shifts."""
-    indexes = np.arange(count)
-    site_keys = compute_site_keys(indexes, FIRST_DAEMON_SITE_INDEX * (indexes >= busy_count))
-    workers = []
-    for start in range(0, count, _DAEMONS_PER_PROCESS):
-        workers.append(stack.enter_context(WorkerProcess(f"{__package__}.daemons")))
-        keys = site_keys[start : start + _DAEMONS_PER_PROCESS].tolist()
-        workers[-1].send_message(DaemonPlan(str(cluster.path), keys))
-    for worker in workers:
-        worker.receive_message(list[Listing])
-    return workers
-
-
 def format_result(result: Result, timeline: Timeline, listings: list[Listing]) -> str:
     """Late decisions include the refusals for a timeout."""
     impact, figures = timeline.measure_period(result.start, result.end), dict(result.figures)
@@ -194,7 +174,7 @@ def measure_operations(
     run = Run(cluster, load.start_load(), sample, arguments.seconds, server_cores, TOPOLOGY)
     store_mb, steal_seconds = run.measure_store_mb(run.find_leader()), read_steal_seconds() or 0
     time.sleep(_WARM_UP_SECONDS)
-    results, listings = [], []
+    results = []
     for name, operation in operations:
         if arguments.cold:
             run.evict_stores()
@@ -203,9 +183,7 @@ def measure_operations(
             break
     steal_seconds = (read_steal_seconds() or 0) - steal_seconds
     seconds = time.monotonic() - run.observations.start
-    for worker in daemons:
-        worker.send_message(True)
-        listings += worker.receive_message(list[Listing])
+    listings = collect_listings(daemons)
     history = load.finish_load(run.observations)
     stack.close()
     os.sched_setaffinity(0, cores)

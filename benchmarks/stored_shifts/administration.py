@@ -15,7 +15,7 @@ from cerise.bench.load.record import Fault
 from cerise.protocol.codes import Kind
 from tests.support.clusters import run_cerise_json, wait_until
 
-# After a leader change, the daemons list their shifts within this time.
+# If a leader change is a gap, the daemons list their shifts within this time.
 _LISTING_SECONDS = 11
 _INTERFACE = """interface = [{ name = "exports", limit_mw = 2000000, owner = "op0", \
 directions = ["north-south from north", "north-east from north"] }]
@@ -136,7 +136,7 @@ def _apply_topology(run: Run, text: str) -> None:
     )
 
 
-def _add_counter(run: Run, text: str) -> None:
+def _add_counter(run: Run, text: str, kills_leader: bool = False) -> None:
     """Report the time until `text` binds new shifts, and until it has counted the stored ones."""
 
     def count_recounts() -> int:
@@ -147,6 +147,10 @@ def _add_counter(run: Run, text: str) -> None:
     with run.time_step("count_seconds"):
         with run.time_step():
             _apply_topology(run, run.topology_text + text)
+        if kills_leader:
+            time.sleep(run.seconds)
+            run.cluster.kill_node(name := run.find_leader())
+            run.start_nodes(name)
         wait_until(lambda: count_recounts() > recount_count, TIMEOUT_SECONDS)
 
 
@@ -189,6 +193,7 @@ OPERATIONS = {
     "add-interface": add_interface,
     "share-add": lambda run: _add_counter(run, _SITE_SHARE),
     "share-remove": lambda run: _apply_topology(run, run.topology_text.replace(_SITE_SHARE, "")),
+    "share-kill-leader": lambda run: _add_counter(run, _SITE_SHARE, kills_leader=True),
     "retention": shorten_retention,
     "restart-follower": restart_follower,
     "restart-leader": restart_leader,

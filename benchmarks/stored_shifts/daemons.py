@@ -13,11 +13,17 @@ import msgspec
 import numpy as np
 import uvloop
 
-from benchmarks.stored_shifts.generation import NORTH
+from benchmarks.stored_shifts.generation import FIRST_DAEMON_SITE_INDEX, NORTH, compute_site_keys
 from cerise.bench.load.generator import issue_site_tokens
-from cerise.bench.workers import exit_with_parent, receive_from_parent, send_to_parent
+from cerise.bench.workers import (
+    WorkerProcess,
+    exit_with_parent,
+    receive_from_parent,
+    send_to_parent,
+)
 from cerise.client.channel import RegionChannel
 from cerise.client.manifest import ManifestTracker
+from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role, load_alliance
 from cerise.errors import UnavailableError
 from cerise.protocol import control
@@ -28,10 +34,14 @@ from cerise.runtime.process import raise_file_limit
 from cerise.site.controller import SHIFT_TIMEOUT_SECONDS
 from cerise.site.shift_watch import ShiftWatch
 
+_DAEMONS_PER_PROCESS = 750
+
 
 class DaemonPlan(msgspec.Struct):
     cluster_directory: str
     site_keys: list[int]
+    # Each site lists again at once.
+    is_flood: bool
 
 
 class Listing(msgspec.Struct):
@@ -55,10 +65,14 @@ async def _count_shifts(channel: RegionChannel, site_key: int) -> int:
 
 
 async def _list_repeatedly(
-    channel: RegionChannel, watch: ShiftWatch, site_key: int, listings: list[Listing]
+    channel: RegionChannel,
+    watch: ShiftWatch,
+    site_key: int,
+    is_flood: bool,
+    listings: list[Listing],
 ) -> None:
-    """List once in each interval, after a leader change and after a failure."""
-    due_time = time.monotonic() + random.uniform(0, INTERVAL_SECONDS)
+    """List once in each interval, after a gap and after a failure."""
+    due_time = time.monotonic() + random.uniform(0, 1 if is_flood else INTERVAL_SECONDS)
     watch.record_listing()
     while True:
         with contextlib.suppress(TimeoutError):
@@ -69,6 +83,8 @@ async def _list_repeatedly(
             row_count = await _count_shifts(channel, site_key)
         listings.append(Listing(start_time, time.monotonic(), row_count))
         watch.record_result(row_count is None)
+        if is_flood:
+            continue
         if row_count is None:
             due_time = time.monotonic() + watch.draw_retry_delay()
         elif due_time <= start_time:
@@ -96,12 +112,39 @@ async def _run_daemons(plan: DaemonPlan) -> None:
         while not all(channel.is_watching for channel, _ in sites):
             await asyncio.sleep(0.1)
         for site, site_key in zip(sites, plan.site_keys, strict=True):
-            group.create_task(_list_repeatedly(*site, site_key, listings))
+            group.create_task(_list_repeatedly(*site, site_key, plan.is_flood, listings))
         # The first report means that all sites are connected. The parent asks for the others.
         while True:
             send_to_parent(listings)
             listings.clear()
             await asyncio.to_thread(receive_from_parent, bool)
+
+
+def start_daemons(
+    stack: contextlib.ExitStack,
+    cluster: LocalCluster,
+    count: int,
+    busy_count: int,
+    is_flood: bool = False,
+) -> list[WorkerProcess]:
+    """The first `busy_count` daemons list sites that have thousands of shifts."""
+    indexes = np.arange(count)
+    site_keys = compute_site_keys(indexes, FIRST_DAEMON_SITE_INDEX * (indexes >= busy_count))
+    workers = []
+    for start in range(0, count, _DAEMONS_PER_PROCESS):
+        workers.append(stack.enter_context(WorkerProcess(f"{__package__}.daemons")))
+        keys = site_keys[start : start + _DAEMONS_PER_PROCESS].tolist()
+        workers[-1].send_message(DaemonPlan(str(cluster.path), keys, is_flood))
+    for worker in workers:
+        worker.receive_message(list[Listing])
+    return workers
+
+
+def collect_listings(workers: list[WorkerProcess]) -> list[Listing]:
+    """Return the listings since the last call."""
+    for worker in workers:
+        worker.send_message(True)
+    return [each for worker in workers for each in worker.receive_message(list[Listing])]
 
 
 if __name__ == "__main__":

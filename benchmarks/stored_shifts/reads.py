@@ -2,13 +2,14 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
 import pyarrow.compute
 import pyarrow.parquet
 
+from benchmarks.stored_shifts.daemons import collect_listings, start_daemons
 from benchmarks.stored_shifts.limits import LINE, get_start, read_interval
 from benchmarks.stored_shifts.load import StoredSites
 from benchmarks.stored_shifts.run import Run, check_equal
@@ -21,6 +22,7 @@ from tests.support.clusters import issue_test_token, run_cerise
 _LOOKUP_RATE = 7900
 CANCELLATION_RATE = 5000
 _SITE_INDEX = 7
+_FLOOD_SITE_COUNT = 500
 # The rated load books nothing this far ahead.
 _EXPORT_LEAD_HOURS = 27
 
@@ -38,6 +40,16 @@ def _write_site_token(run: Run) -> Path:
 def list_site_shifts(run: Run) -> None:
     listing = run.run_command("shift list --from north --token-file", _write_site_token(run))
     run.figures["rows"] = len(listing["shifts"])
+
+
+def flood_listings(busy_count: int, run: Run) -> None:
+    """Further sites list without a pause. The first `busy_count` have thousands of shifts."""
+    with ExitStack() as stack:
+        workers = start_daemons(stack, run.cluster, _FLOOD_SITE_COUNT, busy_count, is_flood=True)
+        with run.time_step():
+            time.sleep(run.seconds)
+        failures = [each.row_count is None for each in collect_listings(workers)]
+    run.figures.update(listed=failures.count(False), failed=failures.count(True))
 
 
 def read_events(options: str, run: Run) -> None:
@@ -133,6 +145,8 @@ OPERATIONS = {
     "sink-list": partial(run_command, "sink list --operator op1"),
     "shift-list": list_site_shifts,
     "site-start": start_site,
+    "flood-small": partial(flood_listings, 0),
+    "flood-large": partial(flood_listings, _FLOOD_SITE_COUNT),
     "events-oldest": partial(read_events, "--operator op3"),
     "events-now": partial(read_events, "--operator op3 --since now"),
     "events-line": partial(read_events, f"--operator op0 --line {LINE}"),

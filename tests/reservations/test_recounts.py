@@ -15,10 +15,9 @@ from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.reservations.capacity.site_usage import list_site_rows
 from cerise.reservations.leader import recounts
-from cerise.reservations.leader.background_scans import BackgroundScans
 from cerise.reservations.leader.curtailment_scheduler import CurtailmentScheduler
 from cerise.reservations.node.line_service import prepare_change
-from cerise.reservations.state import recounting, usage_corrections
+from cerise.reservations.state import recounting, usage_corrections, usage_counts
 from cerise.reservations.state.batch import LeaderCommand, create_configuration
 from cerise.reservations.table.layout import RING_LENGTH, RING_MASK
 from tests.reservations.recovery import force_recovery, resend_records
@@ -38,7 +37,7 @@ from tests.reservations.test_sharing import FAR, book_maximum_kw
 def large_store(monkeypatch):
     """Every store is large, and a job reads one page of a few rows."""
     monkeypatch.setattr(recounts, "MAX_SMALL_ROW_COUNT", -1)
-    monkeypatch.setattr(recounts, "_STEPS_PER_JOB", 1)
+    monkeypatch.setattr(usage_counts, "_STEPS_PER_JOB", 1)
     monkeypatch.setattr(usage_corrections, "_ROWS_PER_CORRECTION", 4)
     with shrink_store():
         yield
@@ -174,7 +173,7 @@ def test_count_takes_turns_with_a_curtailment():
 
 
 @pytest.mark.usefixtures("large_store")
-def test_former_leader_keeps_no_descriptor_of_its_count():
+def test_former_leader_keeps_no_descriptor_once_another_has_finished_the_count():
     """Case `former_leader_keeps_deleted_files`."""
     grid = create_grid()
     north, central, _ = grid.regions
@@ -183,16 +182,49 @@ def test_former_leader_keeps_no_descriptor_of_its_count():
     north.take_snapshot()
     finish_recounts(grid)
     add_interfaces(grid, EXPORTS)
-    scans = BackgroundScans(north.machine, north)
+    counts = usage_counts.UsageCounts()
 
     def count_descriptors():
         directory = north.files.get_path("file").parent
         return sum(path.resolve().parent == directory for path in Path("/proc/self/fd").iterdir())
 
-    scans.take_command(0)
+    counts.advance(north.machine, north, 0)
+    finish_recounts(grid)
     assert count_descriptors() > 0
-    scans.close()
+    counts.advance(north.machine, north, 0)
     assert count_descriptors() == 0
+
+
+@pytest.mark.usefixtures("large_store")
+@pytest.mark.parametrize("correction_count", range(4))
+def test_new_leader_commits_the_rest_of_its_own_count(monkeypatch, correction_count):
+    grid, site_keys = ScriptedGrid(), range(1, 15)
+    _, central, south = grid.regions
+    for site_key in site_keys:
+        grid.book_shift(central, south, site_key, start_interval=FAR, site_key=site_key)
+    finish_recounts(grid)
+    change_topology(grid, sharing=SharingSettings(site_percent=50))
+    machine, follower_counts = central.machine, usage_counts.UsageCounts()
+    # The follower's corrections have other bounds than the leader's.
+    with mock.patch.object(usage_corrections, "_ROWS_PER_CORRECTION", 3):
+        while not follower_counts.commands:
+            follower_counts.advance(machine, central, 0)
+    with mock.patch.object(central, "commit", wraps=central.commit) as commit:
+        while commit.call_count < correction_count:
+            central.run_bulk_work(1)
+
+    follower_counts.corrected_keys = machine.usage_counts.corrected_keys
+    machine.usage_counts = follower_counts
+    central.change_leader()
+    monkeypatch.delattr(usage_counts, "_start_count")
+    for _ in range(3):
+        central.run_bulk_work(2)
+        central.change_leader()
+    central.run_bulk_work()
+
+    assert not usage_corrections.list_subjects(machine)
+    _, values_kw = list_site_rows(machine.lines.ledger)
+    assert values_kw[:, FAR & RING_MASK].tolist() == list(site_keys)
 
 
 def read_usage(region):

@@ -140,9 +140,6 @@ class BackgroundScans:
         )
         return command or (self._commands.popleft() if has_commands else None)
 
-    def close(self) -> None:
-        self._recounts.close()
-
     def _start_scan(self, scan: Callable[[], list[LeaderCommand]]) -> None:
         def finish_scan(commands: list[LeaderCommand] | None) -> None:
             self._commands += commands or ()

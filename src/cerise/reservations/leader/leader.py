@@ -129,7 +129,6 @@ class RegionLeader:
         self.peers.end_term()
         self._cold_rows.close()
         self._slow_requests.close()
-        self._scans.close()
         self.queries.close()
         self.commands.close()
         self.commit_records.close()

@@ -42,7 +42,7 @@ _logger = structlog.get_logger(__name__)
 
 
 class Replica:
-    """The Raft application. Only a leader and the repair of a snapshot have timers."""
+    """The Raft application. Only a leader, a count and the repair of a snapshot have timers."""
 
     def __init__(
         self, alliance: Alliance, region: int, raft: RaftMember, host: ReplicaHost, slot: int = 0
@@ -114,6 +114,7 @@ class Replica:
             self.machine.applied_index = entry.log_index
         if self.leader is not None:
             self.leader.send_stream_messages()
+        self._advance_counts()
         self._report_storage()
         if self.host.files.corrupt_names:
             self._snapshotter.repair_files()
@@ -140,6 +141,7 @@ class Replica:
         if self._snapshot_repairer is not None:
             self._snapshot_repairer.close()
             self._snapshot_repairer = None
+        self.machine.usage_counts.close()
         self.machine = restore_machine(
             self.machine.region, snapshot, self.host.files, self.alliance.start_time_seconds
         )
@@ -167,6 +169,7 @@ class Replica:
         if self._snapshot_repairer is not None:
             self.host.schedule_tick()
             self._snapshot_repairer.advance()
+        self._advance_counts()
         if self.leader is not None:
             self.host.schedule_tick()
             if self.leader.path.run_timers() == OK:
@@ -229,6 +232,14 @@ class Replica:
             if leaders:
                 dependencies.append(Dependency(frozenset(node.name for node in leaders)))
         self.raft.report_connections(names - connected_names, dependencies)
+
+    def _advance_counts(self) -> None:
+        """A follower counts too, so that an election does not restart a count."""
+        if self.leader is None:
+            counts = self.machine.usage_counts
+            counts.advance(self.machine, self.host, self.host.get_monotonic_seconds())
+            if counts.is_counting:
+                self.host.schedule_tick()
 
     def _start_snapshot_repair(self, snapshot: Snapshot, missing_names: frozenset[str]) -> None:
         self._snapshot_repairer = SnapshotRepairer(

@@ -1,7 +1,7 @@
 """Counts the stored shifts toward a new site share or counter.
 
 The entry that adds one counts a small store with blocking reads. Otherwise the ledger starts with
-an estimate, which the leader corrects (`leader/recounts.py`).
+an estimate, which the leader corrects (`usage_counts.py`).
 """
 
 import contextlib

@@ -92,6 +92,7 @@ from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.routing import create_routing
 from cerise.reservations.state.streams import Streams
 from cerise.reservations.state.usage_corrections import apply_correction
+from cerise.reservations.state.usage_counts import UsageCounts
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.shift_store import (
@@ -160,6 +161,7 @@ class StateMachine:
         # By peer, the latest command of a resend, from which a new leader continues. Snapshots
         # omit it, because repeating a part of a resend costs only time.
         self.last_resends: dict[int, LeaderCommand] = {}
+        self.usage_counts = UsageCounts()
         self.lines = OwnedLines(region, self.streams.get_own_epoch, self.register_array)
         self.line_replication = LineReplication(region, self.lines, self.send_messages)
         # The bound on the messages to one peer that the current entry has reserved room for.

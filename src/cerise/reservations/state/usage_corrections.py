@@ -1,15 +1,19 @@
 """The difference between the counted and the booked usage of a new counter or site share.
 
 Every later entry changes both alike, so a difference from any moment of the count stays valid. A
-difference that was computed after some others were applied is what remains of them.
+difference that was computed after some others were applied is what remains of them. Corrections
+are committed in the order of their keys.
 """
 
+import bisect
 import zlib
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 import numpy as np
+import structlog
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
@@ -29,6 +33,8 @@ RESTORED_PAIRS = -2
 # One correction has all of these, since a curtailment reads their difference.
 _CELL_FIELD_NAMES = ("booked_kw", "held_kw", "curtailing_kw", "revoked_kw")
 _ROWS_PER_CORRECTION = 16
+
+_logger = structlog.get_logger(__name__)
 
 
 class Subject(NamedTuple):
@@ -107,13 +113,34 @@ def encode_corrections(
             yield msgspec.msgpack.encode(_Correction(*correction))
 
 
+def _decode_values(correction: _Correction) -> NDArray[np.int64]:
+    values_kw = np.frombuffer(bytearray(zlib.decompress(correction.compressed_kw)), "<i8")
+    return values_kw.reshape(-1, RING_LENGTH)
+
+
+def trim_correction(data: memoryview, corrected_key: int) -> memoryview | None:
+    """Return a correction without its keys up to `corrected_key`, or None if it has no effect."""
+    correction = msgspec.msgpack.decode(data, type=_Correction)
+    start = bisect.bisect_right(correction.keys, corrected_key)
+    if start == 0:
+        return data
+    if start == len(correction.keys) and not correction.is_last:
+        return None
+    compressed_kw = zlib.compress(_decode_values(correction)[start:].tobytes(), 1)
+    correction = replace(correction, keys=correction.keys[start:], compressed_kw=compressed_kw)
+    return memoryview(msgspec.msgpack.encode(correction))
+
+
 def apply_correction(machine: "StateMachine", data: memoryview, operation_count: int) -> None:
     """Add one result of `encode_corrections`, leaving site rows for `operation_count`."""
     correction, lines = msgspec.msgpack.decode(data, type=_Correction), machine.lines
     if correction.subject not in list_subjects(machine):
         return
-    values_kw = np.frombuffer(bytearray(zlib.decompress(correction.compressed_kw)), "<i8")
-    values_kw = values_kw.reshape(-1, RING_LENGTH)
+    if correction.is_last:
+        _logger.info("recount_finished", counter=correction.subject.counter)
+    if correction.keys:
+        machine.usage_counts.corrected_keys[correction.subject] = correction.keys[-1]
+    values_kw = _decode_values(correction)
     recycled_count = min(lines.current_interval - correction.current_interval, RING_LENGTH)
     first_interval = correction.current_interval - PAST_INTERVAL_COUNT
     values_kw[:, first_interval + np.arange(recycled_count) & RING_MASK] = 0
