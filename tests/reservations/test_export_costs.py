@@ -10,12 +10,19 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.protocol import control
-from cerise.protocol.codes import INTERVAL_MS, MAX_POWER_KW, SINK_COUNTER_BASE, Kind, Status
+from cerise.protocol.codes import (
+    INTERVAL_MS,
+    MAX_POWER_KW,
+    SINK_COUNTER_BASE,
+    SITE_INDEX_BITS,
+    Kind,
+    Status,
+)
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.queries import paging, sink_settlement
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.records import join_rows
-from cerise.reservations.store import compaction, view
+from cerise.reservations.store import compaction, retention, shift_store, view
 from cerise.reservations.store.kernels import group_scans
 from cerise.reservations.store.row_files import iterate_blocks
 from cerise.reservations.store.view import select_rows, sort_current_rows
@@ -177,6 +184,29 @@ def test_site_listing_reads_only_the_groups_of_that_site():
         rows = np.frombuffer(b"".join(page.rows for page in pages), SHIFT_DTYPE)
         assert rows["id_low"].tolist() == ids
         assert scan.call_count <= len(ids)
+
+
+@pytest.mark.parametrize(("site_key", "expected_step_count"), [(1, 1), (None, 2)])
+def test_listing_beside_many_live_rows_takes_few_steps(monkeypatch, site_key, expected_step_count):
+    monkeypatch.setattr(shift_store, "MAX_CARRIED_ROW_COUNT", 0)
+    monkeypatch.setattr(retention, "RECENT_FILE_MS", 300)
+    grid = ScriptedGrid()
+    central = grid.regions[CENTRAL]
+    for _ in range(2):
+        book_shifts(grid, 3, START)
+        # The last old ID is another operator's, and its time has many set bits.
+        grid.time_ms |= 1000
+        book_shifts(grid, 1, START, site_keys=(1 << SITE_INDEX_BITS,))
+        grid.time_ms += 4096
+        central.commit()
+        central.take_snapshot()
+    book_shifts(grid, 3, START)
+    call = control.ListShifts(filter=control.ShiftFilter(operator_index=0, site_key=site_key))
+
+    with mock.patch(f"{__name__}.create_job", wraps=create_job) as run_step:
+        (page,) = read_pages(central, call)
+
+    assert (len(page.rows), run_step.call_count) == (9 * SHIFT_DTYPE.itemsize, expected_step_count)
 
 
 @shrink_store()

@@ -67,9 +67,9 @@ async def test_failed_call_leaves_no_reference_cycle(monkeypatch, create_job):
 @pytest.mark.parametrize(
     ("python_seconds", "job_seconds", "expected_period_seconds"),
     [
-        pytest.param(0.0006, 0.001, 0.004, id="short-jobs"),
-        pytest.param(0.0006, 0.1, 0.1, id="long-jobs"),
-        pytest.param(0.09, 0.1, 0.12, id="loop-with-other-work"),
+        pytest.param(0.001, 0.001, 0.004, id="short-jobs"),
+        pytest.param(0.001, 0.1, 0.1, id="long-jobs"),
+        pytest.param(0.09, 0.1, 0.11, id="loop-with-other-work"),
     ],
 )
 def test_jobs_take_a_bounded_share_of_the_loop(

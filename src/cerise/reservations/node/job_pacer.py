@@ -12,9 +12,9 @@ from cerise.reservations.host import Result
 from cerise.transport.engine.python_timer import PythonTimer
 
 # Without queries, a leader's loop spends about 4% of its time in Python.
-_MAX_PYTHON_SHARE = 0.15
+_MAX_PYTHON_SHARE = 0.25
 # Other work can exceed that share for minutes, as in a curtailment or before an activation.
-_MAX_DELAY_SECONDS = 0.02
+_MAX_DELAY_SECONDS = 0.01
 
 
 class JobPacer:

@@ -9,9 +9,10 @@ from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, Flag, Reason
 from cerise.protocol.records import OVERLAP_DTYPE, SHIFT_DTYPE, TERMS_DTYPE, Records
 from cerise.reservations.store.kernels.totals import ESTIMATE_FLAG, OVERLAP_REASON
+from cerise.reservations.store.shift_store import CURSOR_STEP_MS
 
-# The keys of 1,024 ms. A cursor starts with the 48 bits of an ID's time.
-_MAX_ROUNDING = 1024 << 8 * control.SCAN_CURSOR.size - 48
+# A cursor starts with the 48 bits of an ID's time.
+_MAX_ROUNDING = CURSOR_STEP_MS << 8 * control.SCAN_CURSOR.size - 48
 
 _Page = TypeVar("_Page", control.ShiftPage, control.EventPage)
 

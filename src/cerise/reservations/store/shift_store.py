@@ -30,6 +30,9 @@ MAX_CARRIED_ROW_COUNT = 8192
 # Sealed tables stay in memory for this long, and a little longer for entries that are on their way.
 WARM_PERIOD_MS = 3000
 _MAX_SEALED_TABLE_COUNT = 8
+# A cursor is rounded down to at most a multiple of this. A scan would reach any other bound only
+# after a step for each of its bits.
+CURSOR_STEP_MS = 1024
 
 _Callback = ctypes.PYFUNCTYPE(ctypes.c_int64, ctypes.c_int64, ctypes.c_int64)
 # While this many frozen tables wait for the disk, new requests would only add to memory.
@@ -164,9 +167,10 @@ class ShiftStore:
         self, selection: Selection, start_key: Key, max_count: int = 0
     ) -> Callable[[], tuple[Records, Key | None]]:
         """Return a job that reads a scan's page. A page of old IDs copies no recent live rows."""
-        end_ms = self.file_set.max_unfiltered_id_time_ms + 1
+        end_ms = (self.file_set.max_unfiltered_id_time_ms + 1) // CURSOR_STEP_MS * CURSOR_STEP_MS
         selection = selection._replace(min_id_time_ms=start_key[0] >> 16)
-        if not self.has_many_live_rows or selection.min_id_time_ms >= end_ms:
+        is_wide = self.has_many_live_rows and selection.site_key == ANY
+        if not is_wide or selection.min_id_time_ms >= end_ms:
             view = self.create_view(selection)
             return partial(view.read_page_with_attestations, start_key, max_count)
         view = self.create_view(selection._replace(max_id_time_ms=end_ms))
