@@ -1,4 +1,4 @@
-"""The gateway lists the revocations of its latest leader, whole or not at all."""
+"""A list of revocations ends only with the whole set of the gateway's latest leader."""
 
 import math
 from unittest import mock
@@ -17,7 +17,7 @@ from cerise.protocol.replica_wire import FrameKind, Leadership
 from cerise.runtime.context import NodeContext
 from cerise.transport.http.messages import Request
 from tests.gateway.scripted_dispatcher import ScriptedDispatcher, create_services
-from tests.gateway.test_revocations import create_records
+from tests.gateway.test_revocations import Subscriber, create_records
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop
 
@@ -35,8 +35,8 @@ class Gateway:
         self.principal = self.services.verifier.verify_signature(issue_test_token(cluster))
         self.records = create_records([1], get_site_key(self.principal))
 
-    def announce_leader(self, connection, term):
-        payload = msgspec.msgpack.encode(Leadership(0, term, True, 0))
+    def announce_leader(self, connection, term, epoch=0):
+        payload = msgspec.msgpack.encode(Leadership(epoch, term, True, 0))
         connection.peer.index = term
         self.services.replicas._handle_leadership(connection, FrameKind.LEADERSHIP, payload)
 
@@ -46,10 +46,17 @@ class Gateway:
             kind = FrameKind.RESET_REVOCATIONS if payload is None else FrameKind.REVOCATIONS
             self.services.replicas._handle_revocations(connection, kind, payload or b"")
 
-    async def count_revocations(self):
-        request = Request({}, {}, b"", self.principal, print)
+    async def read_page(self, query=""):
+        request = Request({}, {}, query.encode(), self.principal, print)
         response = await RevocationEndpoints(self.services).list_revocations(request)
-        return len(msgspec.json.decode(response.body)["shifts"])
+        return msgspec.json.decode(response.body)
+
+    async def count_revocations(self):
+        """Follow the cursors to the end of the list."""
+        pages = [await self.read_page()]
+        while cursor := pages[-1].get("next_cursor"):
+            pages.append(await self.read_page(f"cursor={cursor}"))
+        return sum(len(page["shifts"]) for page in pages)
 
 
 @pytest.mark.parametrize(
@@ -91,6 +98,25 @@ async def test_list_is_unavailable_until_the_new_leader_has_sent_all(tmp_path, h
         await gateway.count_revocations()
     gateway.send_revocations(new, None, gateway.records, b"")
     assert await gateway.count_revocations() == 1
+
+
+@pytest.mark.parametrize("epoch", [0, 1])
+@run_in_loop
+async def test_site_gets_the_known_revocations_while_a_new_leader_sends_all(tmp_path, epoch):
+    """A recovery starts another history."""
+    gateway, old, new = Gateway(tmp_path), mock.Mock(), mock.Mock()
+    gateway.announce_leader(old, 1)
+    gateway.send_revocations(old, None, gateway.records, b"")
+    gateway.announce_leader(new, 2, epoch)
+    gateway.send_revocations(new, None)
+
+    subscriber = Subscriber(gateway.services.revocations, get_site_key(gateway.principal))
+
+    assert subscriber.list_ids() == ([1] if epoch == 0 else [])
+    if epoch == 0:
+        assert len((await gateway.read_page())["shifts"]) == 1
+    gateway.send_revocations(new, b"")
+    assert await gateway.count_revocations() == 0
 
 
 @run_in_loop

@@ -62,6 +62,51 @@ def test_every_open_revocation_reaches_a_slow_reader_and_a_new_connection(seed):
     assert sorted(late.list_ids()) == sorted(expected_ids)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_new_set_replaces_the_old_one_and_only_its_additions_are_sent(seed):
+    generator, registry, old_ids = random.Random(seed), RevocationRegistry(lambda: None), set()
+    subscriber = Subscriber(registry)
+
+    for _ in range(20):
+        ids = generator.sample(range(6000), generator.choice([0, 10, 500, 5990]))
+        registry.start_generation()
+        # An interrupted set, and acknowledgements that arrive meanwhile.
+        registry.apply_revocations(create_records([*ids[:50], 6000]))
+        registry.start_generation()
+        registry.apply_revocations(create_records([6000, *sorted(old_ids)[:9]], flags=0))
+        for start in range(0, len(ids), 100):
+            registry.apply_revocations(create_records(ids[start : start + 100]))
+        registry.apply_revocations(b"")
+        finish_delivery(registry)
+
+        assert (registry.is_complete, registry.revocation_count) == (True, len(ids))
+        assert set(subscriber.list_ids()) >= set(ids) - old_ids
+        late = Subscriber(registry)
+        finish_delivery(registry)
+        assert sorted(late.list_ids()) == sorted(ids)
+        old_ids = set(ids)
+        subscriber.frames.clear()
+
+    registry.start_generation()
+    registry.apply_revocations(create_records([*old_ids, 7000]))
+    finish_delivery(registry)
+    assert subscriber.list_ids() == [7000]
+
+
+def test_tick_deletes_few_outdated_records_and_a_new_leader_stops_that():
+    registry = RevocationRegistry(lambda: None)
+    registry.apply_revocations(create_records(range(20_000)))
+    registry.start_generation()
+
+    registry.apply_revocations(b"")
+    registry.handle_tick()
+    assert 17_000 < registry.revocation_count < 20_000
+    registry.start_generation()
+    finish_delivery(registry)
+
+    assert registry.revocation_count > 17_000 and not registry.is_complete
+
+
 def test_tick_serves_few_connections_and_a_backlog_delays_no_other_site():
     registry = RevocationRegistry(lambda: None)
     subscribers = [Subscriber(registry, site_key) for site_key in range(100)]

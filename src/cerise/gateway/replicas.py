@@ -234,8 +234,8 @@ class ReplicaGroup:
         # Without a leader a lower term is accepted too, since a restore from backups lowers it.
         if term >= self._leader_term or self._leader is None:
             if is_first:
-                self._revocation_source, self._revocations.is_complete = connection, False
-                self._revocations.is_rebuilding = False
+                self._revocation_source = connection
+                self._reset_revocations(is_same_history=leadership.epoch == self.epoch)
             elif connection is not self._revocation_source:
                 connection.close("its revocations were ignored; reconnecting for all of them")
                 return
@@ -253,8 +253,16 @@ class ReplicaGroup:
             return
         if kind == FrameKind.REVOCATIONS:
             self._revocations.apply_revocations(payload)
+        elif payload == REBUILDING_PAYLOAD:
+            self._revocations.clear_revocations(is_rebuilding=True)
         else:
-            self._revocations.clear_revocations(is_rebuilding=payload == REBUILDING_PAYLOAD)
+            self._reset_revocations(is_same_history=not self._revocations.is_rebuilding)
+
+    def _reset_revocations(self, *, is_same_history: bool) -> None:
+        if is_same_history:
+            self._revocations.start_generation()
+        else:
+            self._revocations.clear_revocations()
 
     def _handle_close(self, connection: Connection) -> None:
         self._announced_terms.pop(connection, None)

@@ -39,7 +39,7 @@ class FrameKind(IntEnum):
     # Leader to every gateway: RESPONSE_DTYPE records of revoked shifts. With Flag.UNACKNOWLEDGED
     # the site must be told; without it the revocation is complete.
     REVOCATIONS = 51
-    # Leader to gateway: forget all revocations. REVOCATIONS frames with the current set follow.
+    # Leader to gateway: REVOCATIONS frames with the whole set follow, and then an empty one.
     RESET_REVOCATIONS = 52
     # Leader to a gateway that has subscribed: `shift_changes.CHANGE_DTYPE` records.
     SHIFT_CHANGES = 53

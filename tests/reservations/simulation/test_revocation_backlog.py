@@ -2,10 +2,13 @@
 
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 
 from cerise.protocol.control import AcknowledgeSite, AttestStopped, ListLines, SetLimit
-from cerise.reservations.leader import background_scans
+from cerise.protocol.records import RESPONSE_DTYPE
+from cerise.protocol.replica_wire import FrameKind
+from cerise.reservations.leader import background_scans, revocations
 from cerise.reservations.node import stopped_loads
 from cerise.reservations.node.control_service import handle_call
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
@@ -62,6 +65,56 @@ def create_sealed_backlog(grid, shift_count):
     grid.simulation.run_until(lambda: leader.application.machine.store.file_set.open_rows.files)
     grid.simulation.run_for(1)
     return leader
+
+
+def record_replay(replica):
+    """Return a list that gets the gateway, kind and IDs of each frame of a replay."""
+    frames, send_to_gateway = [], replica.host.send_to_gateway
+
+    def record_frame(gateway_index, kind, payload):
+        if kind != FrameKind.LEADERSHIP:
+            ids = np.frombuffer(payload, RESPONSE_DTYPE)["id_low"].tolist()
+            frames.append((gateway_index, kind, ids))
+        send_to_gateway(gateway_index, kind, payload)
+
+    replica.host.send_to_gateway = record_frame
+    return frames
+
+
+@pytest.mark.parametrize("shift_count", [20, 200])
+def test_new_leader_sends_the_latest_revocation_first(grid, monkeypatch, shift_count):
+    """The old leader may have crashed before it sent that one."""
+    monkeypatch.setattr(revocations, "ROWS_PER_TICK", 2)
+    leader = create_sealed_backlog(grid, shift_count)
+    base = grid.request_shift(CENTRAL, NORTH, 2)
+    grid.simulation.run_for(0.5)
+    grid.request_shift(CENTRAL, NORTH, 1, replaces=base.request)
+    grid.simulation.run_for(0.2)
+    followers = [node for node in grid.groups[CENTRAL].nodes if node is not leader]
+    frame_lists = [record_replay(node.application) for node in followers]
+
+    leader.crash()
+    grid.simulation.run_for(4)
+
+    id_lists = [ids for frames in frame_lists for index, _, ids in frames if index == 0]
+    assert id_lists[1] == base.request["id_low"].tolist()
+    assert id_lists[0] == id_lists[-1] == []
+    assert len({each for ids in id_lists for each in ids}) == shift_count + 1
+    assert sum(map(len, id_lists)) == shift_count + 1
+
+
+def test_gateway_that_connects_awaits_no_replay_to_another(grid, monkeypatch):
+    monkeypatch.setattr(revocations, "ROWS_PER_TICK", 1)
+    frames = record_replay(create_sealed_backlog(grid, 200).application)
+    grid.gateways[CENTRAL][0].reconnect()
+    grid.simulation.run_for(0.3)
+
+    grid.gateways[CENTRAL][1].reconnect()
+    grid.simulation.run_for(6)
+
+    gateway_indexes = [index for index, _, ids in frames if ids]
+    assert sorted(gateway_indexes) == [0] * 200 + [1] * 200
+    assert gateway_indexes.index(1) < 150
 
 
 def test_repetitions_of_an_attestation_continue_its_search(grid, monkeypatch):

@@ -23,6 +23,10 @@ from cerise.transport.http.messages import (
 _KEEPALIVE_SECONDS = 5.0
 # Precedes the position in the cursor of a scan of an incomplete set. Alone, it is that scan's end.
 _INCOMPLETE_PREFIX = b"\x00"
+_LOADING_MESSAGE = "the revocations are being loaded from the leader; retry later"
+_REBUILDING_MESSAGE = (
+    "the region is rebuilding its bookings, and may restore more revocations; retry later"
+)
 
 
 def read_revocations(
@@ -32,8 +36,8 @@ def read_revocations(
 
     A scan that has read an incomplete set cannot end. It restarts once the set is complete.
     """
-    if not (registry.is_complete or registry.is_rebuilding):
-        raise UnavailableError("the revocations are being loaded from the leader; retry later")
+    if not (registry.was_complete or registry.is_rebuilding):
+        raise UnavailableError(_LOADING_MESSAGE)
     position: bytes | None = cursor
     # A position is a shift ID, so only the prefix makes the length odd.
     if len(cursor) % 2 == 1:
@@ -45,9 +49,7 @@ def read_revocations(
     if registry.is_complete:
         return records, position or b""
     if not records:
-        raise UnavailableError(
-            "the region is rebuilding its bookings, and may restore more revocations; retry later"
-        )
+        raise UnavailableError(_REBUILDING_MESSAGE if registry.is_rebuilding else _LOADING_MESSAGE)
     return records, _INCOMPLETE_PREFIX + (position or b"")
 
 

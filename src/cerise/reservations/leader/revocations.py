@@ -1,8 +1,11 @@
 """Goes through the unacknowledged revocations at a fixed pace, however many there are."""
 
+from collections import deque
+from itertools import pairwise
+
 import numpy as np
 
-from cerise.protocol.codes import Flag, Reason, Status
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Flag, Reason, Status
 from cerise.protocol.records import RESPONSE_DTYPE, Records, view_bytes
 from cerise.protocol.replica_wire import REBUILDING_PAYLOAD, FrameKind
 from cerise.reservations.host import ReplicaHost
@@ -10,22 +13,29 @@ from cerise.reservations.records import ROW_DTYPE, convert_to_public
 from cerise.reservations.recovery.losses import compute_unexpirable_id_time_ms
 from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.store.sealed_file import MIN_KEY, Key, UnreadableFileError
+from cerise.reservations.store.sealed_file import MIN_KEY, Key, UnreadableFileError, get_key
 from cerise.reservations.store.view import StoreView
 from cerise.reservations.table.clock import compute_first_unfinished_interval
 from cerise.reservations.table.residency import refresh_rows
-from cerise.reservations.table.scanning import Selection
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
 
 ROWS_PER_TICK = 512
+# A gateway has usually missed only the latest revocations, so a replay has bands of these ages.
+_BAND_AGES_MS = [1 << exponent for exponent in range(8, 20)]
 _ALL_GATEWAYS_MASK = -1
 _NO_ROWS = np.empty(0, ROW_DTYPE)
 
 
 def _read_page(view: StoreView, start_key: Key) -> tuple[Records, Key | None]:
+    """Return the rows whose revocation is within the timestamps of the view's selection."""
     try:
-        return view.read_page(start_key)
+        rows, next_key = view.read_page(start_key)
     except UnreadableFileError:
         return _NO_ROWS, start_key
+    timestamps = np.maximum(rows["decided_timestamp"], rows["ended_timestamp"]).astype(np.int64)
+    selection = view.selection
+    is_due = (timestamps > selection.after_timestamp) & (timestamps <= selection.last_timestamp)
+    return rows.compress(is_due), next_key
 
 
 class _Scan:
@@ -37,7 +47,6 @@ class _Scan:
         self._selection = selection._replace(source=machine.region, status_mask=1 << Status.REVOKED)
         self._rows = _NO_ROWS
         self._read_timestamp = 0
-        self._page_key = MIN_KEY
         self._next_key: Key | None = MIN_KEY
         self._is_reading = False
 
@@ -51,7 +60,7 @@ class _Scan:
             self._start_read(self._next_key)
         rows, self._rows = self._rows[:ROWS_PER_TICK], self._rows[ROWS_PER_TICK:]
         if not refresh_rows(self._machine.table, rows, self._read_timestamp):
-            self._rows, self._next_key = _NO_ROWS, self._page_key
+            self._rows, self._next_key = _NO_ROWS, get_key(rows[0])
             return _NO_ROWS
         return rows.compress(rows["flags"] & Flag.UNACKNOWLEDGED.value != 0)
 
@@ -60,13 +69,27 @@ class _Scan:
             (self._rows, self._next_key), self._is_reading = page, False
 
         store = self._machine.store
-        self._page_key, self._read_timestamp = start_key, self._machine.get_register("timestamp")
+        self._read_timestamp = self._machine.get_register("timestamp")
         view = store.create_open_view(self._selection)
         if store.has_sealed_open_rows or len(view.live_rows) > ROWS_PER_TICK:
             self._is_reading = True
             self._host.run_job("open_shifts", lambda: _read_page(view, start_key), finish_read)
         else:
-            finish_read(view.read_page(start_key))
+            finish_read(_read_page(view, start_key))
+
+
+class _Replay:
+    """Sends all of them to some gateways, the latest revocations first."""
+
+    def __init__(self, machine: StateMachine, host: ReplicaHost, gateway_indexes: set[int]) -> None:
+        self.gateway_indexes = gateway_indexes
+        timestamp = machine.get_register("timestamp")
+        ages_ms = _BAND_AGES_MS if machine.get_register("open_count") > ROWS_PER_TICK else []
+        bounds = [timestamp - (age_ms << TIMESTAMP_COUNTER_BITS) for age_ms in ages_ms]
+        self.scans = deque(
+            _Scan(machine, host, Selection(after_timestamp=after, last_timestamp=last))
+            for last, after in pairwise([MAX_INTEGER, *bounds, ANY])
+        )
 
 
 class Revocations:
@@ -75,8 +98,7 @@ class Revocations:
     def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
         self._host = host
-        self._replay: _Scan | None = None
-        self._replay_gateway_indexes: set[int] = set()
+        self._replays: list[_Replay] = []
         self._waiting_gateway_indexes: set[int] = set()
         self._expiry: _Scan | None = None
         self._checked_interval = -1
@@ -86,7 +108,7 @@ class Revocations:
     @property
     def is_scanning(self) -> bool:
         """Whether a pass is running or waiting, and needs each tick."""
-        return bool(self._replay or self._expiry or self._waiting_gateway_indexes)
+        return bool(self._replays or self._expiry or self._waiting_gateway_indexes)
 
     def track_rebuild(self) -> None:
         """Call after each entry. The end of a rebuild sends and expires what it withheld."""
@@ -102,8 +124,9 @@ class Revocations:
                 self.synchronize_gateway(gateway_index)
 
     def synchronize_gateway(self, gateway_index: int) -> None:
-        """Replace the gateway's set, from the next pass on."""
-        self._replay_gateway_indexes.discard(gateway_index)
+        """Replace the gateway's set, from the next tick on."""
+        for replay in self._replays:
+            replay.gateway_indexes.discard(gateway_index)
         self._waiting_gateway_indexes.add(gateway_index)
 
     def send_next_rows(self, *, is_rolled_back: bool) -> None:
@@ -113,25 +136,28 @@ class Revocations:
         if (is_complete, reset_payload) != (self._is_complete, self._reset_payload):
             self._is_complete, self._reset_payload = is_complete, reset_payload
             self.synchronize_gateways(_ALL_GATEWAYS_MASK)
-        if self._waiting_gateway_indexes and not self._replay_gateway_indexes:
-            self._replay_gateway_indexes = self._waiting_gateway_indexes
+        self._replays = [each for each in self._replays if each.gateway_indexes]
+        if self._waiting_gateway_indexes:
+            self._replays.append(_Replay(self._machine, self._host, self._waiting_gateway_indexes))
             self._waiting_gateway_indexes = set()
-            self._replay = _Scan(self._machine, self._host, Selection())
-            self._send_frame(FrameKind.RESET_REVOCATIONS, reset_payload)
-        if self._replay is None:
-            return
-        rows = self._replay.take_rows()
+            self._send_frame(self._replays[-1], FrameKind.RESET_REVOCATIONS, reset_payload)
+        for replay in list(self._replays):
+            self._advance_replay(replay)
+
+    def _advance_replay(self, replay: _Replay) -> None:
+        rows = replay.scans[0].take_rows()
         if self._is_rebuilding:
             # See `is_revocation_withheld`.
             rows = rows.compress(rows["reason"] != Reason.REPLACED)
         if len(rows) > 0:
-            self._send_frame(
-                FrameKind.REVOCATIONS, view_bytes(convert_to_public(rows, RESPONSE_DTYPE))
-            )
-        if self._replay.is_finished:
-            if is_complete:
-                self._send_frame(FrameKind.REVOCATIONS, b"")
-            self._replay, self._replay_gateway_indexes = None, set()
+            payload = view_bytes(convert_to_public(rows, RESPONSE_DTYPE))
+            self._send_frame(replay, FrameKind.REVOCATIONS, payload)
+        if replay.scans[0].is_finished:
+            replay.scans.popleft()
+        if not replay.scans:
+            if self._is_complete:
+                self._send_frame(replay, FrameKind.REVOCATIONS, b"")
+            self._replays.remove(replay)
 
     def take_ended_rows(self) -> Records:
         """Return the next shifts for a Kind.TIME_OUT command. Each interval starts a pass."""
@@ -151,6 +177,6 @@ class Revocations:
             self._expiry = None
         return rows.compress(rows["start_interval"] + rows["interval_count"] <= interval)
 
-    def _send_frame(self, kind: FrameKind, payload: bytes | memoryview) -> None:
-        for gateway_index in self._replay_gateway_indexes:
+    def _send_frame(self, replay: _Replay, kind: FrameKind, payload: bytes | memoryview) -> None:
+        for gateway_index in replay.gateway_indexes:
             self._host.send_to_gateway(gateway_index, kind, payload)
