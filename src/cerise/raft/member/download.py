@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
 import structlog
 
@@ -18,7 +19,7 @@ from cerise.raft.core.messages import (
     SnapshotOffer,
 )
 from cerise.raft.core.state import MemberState
-from cerise.raft.host import ResultT
+from cerise.raft.host import ResultT, is_disk_full_error
 from cerise.raft.member.effects import FileJob, StorageEffect
 from cerise.raft.storage.snapshots import DownloadPlan, SnapshotStore
 
@@ -51,6 +52,15 @@ class _Chunk:
     is_repeated: bool = False
 
 
+class SpaceShortage(NamedTuple):
+    """The last write for which the disk had no space."""
+
+    time: float
+    metadata: SnapshotMetadata
+    # Of all the missing files.
+    unwritten_bytes: int
+
+
 class Download:
     """Fetches the metadata of an offered snapshot, and then its files that are not stored here."""
 
@@ -70,6 +80,8 @@ class Download:
         self._is_writing = self._has_failed = False
         self._next_chunk_index = 0
         self._window_chunk_count = 1
+        self._unwritten_bytes = 0
+        self.shortage: SpaceShortage | None = None
         self.offer = offer
         self._start_source()
         self._start_offer(offer)
@@ -87,6 +99,10 @@ class Download:
         if self._has_failed or offer.metadata_file != self.offer.metadata_file:
             self._start_offer(offer)
         self.offer = offer
+
+    def discard_plan(self) -> None:
+        """Plan again at the next offer, because stored files are being deleted."""
+        self._has_failed, self.shortage = True, None
 
     def handle_chunk(self, message: ChunkResponse) -> None:
         # The answer to a repeated request is no progress, but shows that the source is alive.
@@ -202,17 +218,19 @@ class Download:
             parts.append(self._chunks.popleft().data or b"")
         self._run_job(
             partial(self._store.write_downloaded_chunks, first.file, first.index, parts),
-            partial(self._finish_write, first.file, first.index + len(parts)),
+            partial(self._finish_write, first, len(parts), sum(map(len, parts))),
         )
 
-    def _finish_write(self, file: FileInfo, end_index: int, chunk_checksums: bytes) -> None:
-        self._checksum = zlib.crc32(chunk_checksums, self._checksum)
-        if end_index < file.chunk_count:
+    def _finish_write(self, first: _Chunk, count: int, size: int, chunk_checksums: bytes) -> None:
+        file, self._checksum = first.file, zlib.crc32(chunk_checksums, self._checksum)
+        self._unwritten_bytes -= size
+        if first.index + count < file.chunk_count:
             return
         checksum, self._checksum = self._checksum, 0
         if checksum != file.checksum:
             _logger.warning("a downloaded snapshot file fails its checksum", name=file.name)
             self._missing_files.append(file)
+            self._unwritten_bytes += file.size
             self._mismatched_file = self._mismatched_file or file
             self._is_source_corrupt = True
         elif file == self.offer.metadata_file:
@@ -226,6 +244,11 @@ class Download:
 
     def _start_files(self, plan: DownloadPlan) -> None:
         self.metadata, self.complete_files, self._missing_files, self._awaits_combination = plan
+        self._unwritten_bytes = sum(file.size for file in self._missing_files)
+
+    def _record_shortage(self) -> None:
+        if self.metadata is not None and not self._awaits_combination:
+            self.shortage = SpaceShortage(self._state.now, self.metadata, self._unwritten_bytes)
 
     def _run_job(self, job: Callable[[], ResultT], callback: Callable[[ResultT], None]) -> None:
         def finish_job(get_result: Callable[[], ResultT]) -> None:
@@ -235,6 +258,8 @@ class Download:
             except (OSError, StorageError) as error:
                 _logger.warning("cannot store a snapshot chunk", reason=str(error))
                 self._has_failed = True
+                if isinstance(error, OSError) and is_disk_full_error(error):
+                    self._record_shortage()
 
         self._is_writing = True
         self._effects.append(FileJob(job, finish_job))

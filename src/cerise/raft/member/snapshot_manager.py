@@ -20,10 +20,11 @@ from cerise.raft.core.messages import (
 from cerise.raft.host import ResultT, is_disk_full_error
 from cerise.raft.interface import Snapshot
 from cerise.raft.kernels.commitment import raise_commit_index
-from cerise.raft.member.download import Download
+from cerise.raft.member.download import Download, SpaceShortage
 from cerise.raft.member.effects import FileJob, LogCompaction, StorageEffect
 from cerise.raft.storage.snapshots import (
     METADATA_NAME,
+    RESERVED_PREFIX,
     SnapshotStore,
     StoredSnapshot,
     prepare_snapshot,
@@ -38,6 +39,9 @@ _MAX_SAVE_DELAY_SECONDS = 120.0
 _CATCH_UP_FACTOR = 16
 # Longer than the longest election timeout in a region.
 _ABSTENTION_SECONDS = 4.0
+# No snapshot has this file, so a follower answers a request for it only with its offer. The chunk
+# index is 1 if the sender's snapshot is incomplete, and otherwise 0.
+_PROBE_NAME = f"{RESERVED_PREFIX}probe"
 
 _logger = structlog.get_logger(__name__)
 
@@ -73,8 +77,11 @@ class SnapshotManager:
         self.is_incomplete = False
         self.installed_count = 0
         self._download: Download | None = None
+        # When each member has last offered its snapshot, which shows that it lacks no file.
+        self._offer_time_by_slot: dict[int, float] = {}
+        self._has_deleted_store = False
         self._offer_time = 0.0
-        self._transfer_time = float("-inf")
+        self._transfer_time = self._probe_time = float("-inf")
         self.snapshot_index = 0
         if metadata is not None:
             self._adopt_snapshot(prepare_snapshot(metadata))
@@ -86,7 +93,7 @@ class SnapshotManager:
 
     @property
     def can_replace(self) -> bool:
-        return self.is_incomplete and not self.is_installing
+        return self.is_incomplete and not (self.is_installing or self._has_deleted_store)
 
     def install_repaired_snapshot(self, snapshot: Snapshot) -> None:
         self.cancel_download()
@@ -105,12 +112,17 @@ class SnapshotManager:
         if isinstance(message, ChunkRequest) and message.file_name == METADATA_NAME:
             if self._core.leader is not None and self.snapshot_index >= message.chunk_index:
                 self._send_offer(message.slot)
+            elif self._pending is not None and self._pending.log_index >= message.chunk_index:
+                # The download that delays this save may in turn await the sender's repair.
+                self._pending_time = float("-inf")
         elif isinstance(message, ChunkRequest):
             self._serve_chunk(message)
-            if self._core.leader is None:
+            if self._core.leader is None and not self._precedes_sender(message):
                 # A save may have replaced the snapshot that this member offered as the leader.
                 self._send_offer(message.slot)
         elif isinstance(message, ChunkResponse):
+            if message.file_name == METADATA_NAME:
+                self._offer_time_by_slot[message.slot] = self._state.now
             if self._download is None or message.slot != self._download.offer.slot:
                 return
             if message.file_name != METADATA_NAME:
@@ -118,6 +130,7 @@ class SnapshotManager:
             elif isinstance(offer := decode_message(message.data), SnapshotOffer):
                 self.handle_message(replace(offer, slot=message.slot))
         elif not (self._is_saving or self.is_installing) and self._needs_snapshot(message.position):
+            self._offer_time_by_slot[message.slot] = self._state.now
             if self._download is None:
                 self._download = Download(self._state, self._store, self._effects, message)
                 self.has_work = True
@@ -165,16 +178,19 @@ class SnapshotManager:
         state, follower = self._state, self._core.follower
         if follower and state.now - self._offer_time >= state.options.transfer_retry_seconds:
             self._offer_time = state.now
-            request = ChunkRequest(*state.get_header(), METADATA_NAME, self.snapshot_index + 1)
+            request = ChunkRequest(*state.get_header(), METADATA_NAME, self._get_state_index() + 1)
             state.outbox.append((follower.leader_slot, request))
 
     def _is_recent(self, time_seconds: float) -> bool:
         limit_seconds = _ACTIVE_RETRY_COUNT * self._state.options.transfer_retry_seconds
         return self._state.now - time_seconds < limit_seconds
 
+    def _get_state_index(self) -> int:
+        return max(self.snapshot_index, self._state.applied_index)
+
     def _needs_snapshot(self, position: LogPosition) -> bool:
         if self.is_incomplete:
-            return position.log_index > self.snapshot_index
+            return position.log_index > self._get_state_index()
         return (
             position.log_index > self._state.commit_index
             and self._state.log.get_term(position.log_index) != position.term
@@ -289,6 +305,10 @@ class SnapshotManager:
         if not self._needs_snapshot(download.offer.position):
             self.cancel_download()
             return
+        # Without `can_request_offer`, a crash before the installation would cost the log too.
+        may_delete = self._store.can_request_offer and not self._has_deleted_store
+        if may_delete and (shortage := download.shortage) and self._is_recent(shortage.time):
+            self._make_room(download, shortage)
         download.advance()
         if download.is_complete and download.metadata is not None:
             self._download = None
@@ -296,6 +316,37 @@ class SnapshotManager:
             install = partial(self._store.install_download, metadata, download.complete_files)
             self._start_install(install, [file.name for file in metadata.files])
             self._run_cleanup(self._store.delete_downloads)
+
+    def _precedes_sender(self, request: ChunkRequest) -> bool:
+        """Of two members with whole snapshots that lack space, the lower slot deletes first."""
+        return (
+            (request.file_name, request.chunk_index) == (_PROBE_NAME, 0)
+            and self._is_recent(self._probe_time)
+            and self._state.slot < request.slot
+        )
+
+    def _make_room(self, download: Download, shortage: SpaceShortage) -> None:
+        """Delete the stored files that the download replaces, if a majority has whole snapshots.
+
+        A member that has just offered its own keeps it, since another may rely on that offer.
+        """
+        state, stored = self._state, self._stored
+        files = set(stored.metadata.files[1:] if stored else ()) - set(shortage.metadata.files)
+        if sum(x.size for x in files) < shortage.unwritten_bytes:
+            return
+        retry_seconds = state.options.transfer_retry_seconds
+        if state.now - self._probe_time >= retry_seconds:
+            self._probe_time = state.now
+            request = ChunkRequest(*state.get_header(), _PROBE_NAME, int(self.is_incomplete))
+            slots = set(range(state.member_count)) - {state.slot}
+            state.outbox += [(slot, request) for slot in sorted(slots)]
+        times = self._offer_time_by_slot.values()
+        offer_count = sum(state.now - each < 2 * retry_seconds for each in times)
+        if offer_count > state.member_count // 2 and not self._is_recent(self._transfer_time):
+            _logger.warning("disk full; deleting the stored snapshot to download the leader's")
+            self.is_incomplete = self._has_deleted_store = True
+            self._run_cleanup(partial(self._store.delete_files, sorted(x.name for x in files)))
+            download.discard_plan()
 
     def cancel_download(self) -> None:
         self._download = None
@@ -316,7 +367,7 @@ class SnapshotManager:
             return
         stored, snapshot = result
         self.installed_count += 1
-        self.is_incomplete = False
+        self.is_incomplete = self._has_deleted_store = False
         self._pending = None
         self._state.log.attach_snapshot(stored.metadata.position)
         raise_commit_index(self._state, snapshot.log_index)

@@ -1,0 +1,122 @@
+"""A member whose disk holds only one store deletes its own, once a majority has whole ones."""
+
+import errno
+
+import pytest
+
+from tests.raft.ledger import Ledger
+from tests.raft.scenario import Scenario
+
+STORE_BYTES = 1 << 20
+
+
+class LedgerWithStore(Ledger):
+    """Its snapshots have a large file that no other member has."""
+
+    def __init__(self, node, *arguments):
+        super().__init__(node, *arguments)
+        self.store_name, save_snapshot = f"store-{node.slot}", node.raft.save_snapshot
+
+        def save_with_store(snapshot):
+            node.files.setdefault(self.store_name, bytes(STORE_BYTES))
+            save_snapshot(snapshot._replace(file_names=(*snapshot.file_names, self.store_name)))
+
+        node.raft.save_snapshot = save_with_store
+        node.raft.snapshot_store.can_request_offer = True
+
+    def restore_snapshot(self, snapshot):
+        self.store_name = snapshot.file_names[-1]
+        super().restore_snapshot(snapshot._replace(file_names=snapshot.file_names[:-1]))
+
+
+def create_scenario(seed=0, member_count=3):
+    scenario = Scenario(seed, member_count, snapshot_interval=10, ledger_class=LedgerWithStore)
+    scenario.start_load()
+    scenario.run_for(0.3)
+    return scenario
+
+
+def limit_disk(node, disk_bytes):
+    write_file = node.disk.write_file
+
+    def write_within_limit(name, offset, data):
+        other_bytes = sum(len(each) for key, each in node.files.items() if key != name)
+        if other_bytes + offset + len(data) > disk_bytes:
+            raise OSError(errno.ENOSPC, "no space left on device", name)
+        write_file(name, offset, data)
+
+    node.disk.write_file = write_within_limit
+
+
+def outdate_members(scenario, nodes, disk_bytes):
+    """Cut them off until they need a snapshot, and then stop the load."""
+    scenario.network.isolate([node.name for node in nodes])
+    scenario.run_for(3.0)
+    scenario.stop_load()
+    scenario.run_for(0.1)
+    for node in nodes:
+        limit_disk(node, disk_bytes)
+
+
+@pytest.mark.parametrize("store_count", [3, 1.6])
+def test_follower_rejoins_on_a_disk_that_holds_one_store(store_count):
+    """Case `snapshot_needs_room_for_two_stores`."""
+    scenario = create_scenario()
+    leader, follower, _ = scenario.list_nodes_leader_first()
+    outdate_members(scenario, [follower], store_count * STORE_BYTES)
+    applied_index = leader.raft.applied_index
+
+    scenario.network.heal()
+    scenario.run_for(5.0)
+
+    assert follower.raft.applied_index >= applied_index
+    scenario.check_progress()
+
+
+@pytest.mark.parametrize("fault", ["down", "incomplete", "no_gain"])
+def test_follower_keeps_a_store_that_is_needed_or_frees_too_little(fault):
+    scenario = create_scenario()
+    leader, follower, other = scenario.list_nodes_leader_first()
+    if fault == "no_gain":
+        leader.application.store_name = "large"
+        leader.files["large"] = bytes(2 * STORE_BYTES)
+    outdate_members(scenario, [follower], 1.6 * STORE_BYTES)
+    if fault != "no_gain":
+        other.crash()
+    if fault == "incomplete":
+        del other.files[f"store-{other.slot}"]
+        limit_disk(other, 0.5 * STORE_BYTES)
+        other.start()
+
+    scenario.network.heal()
+    scenario.run_for(10.0)
+
+    assert follower.raft._snapshots._download.shortage is not None
+    assert f"store-{follower.slot}" in follower.files
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_majority_has_a_whole_store_while_members_rejoin_and_crash(seed):
+    scenario = create_scenario(seed, member_count=5 if seed % 2 else 3)
+    random, (_, *followers) = scenario.simulation.random, scenario.list_nodes_leader_first()
+    outdated = followers[: len(followers) // 2]
+    outdate_members(scenario, outdated, 1.6 * STORE_BYTES)
+    scenario.start_load()
+    # Others lose a small file, so several followers need the leader's store at once.
+    for node in followers[len(outdated) :][: len(outdated)]:
+        node.crash()
+        del node.files[node.raft.snapshot_store.read_metadata().files[1].name]
+        limit_disk(node, 1.6 * STORE_BYTES)
+        node.start()
+    scenario.run_for(1)
+    scenario.network.heal()
+    counts = []
+
+    for _ in range(500):
+        scenario.run_for(0.01)
+        if random.random() < 0.006:
+            random.choice(outdated).restart()
+        counts.append(sum(any(x[:6] == "store-" for x in node.files) for node in scenario.nodes))
+
+    scenario.check_progress()
+    assert len(scenario.nodes) // 2 < min(counts) < len(scenario.nodes)
