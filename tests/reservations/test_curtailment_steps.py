@@ -1,5 +1,6 @@
 """A curtailment works in bounded steps, takes turns, and selects what a naive model selects."""
 
+import itertools
 import math
 import random
 from collections import Counter
@@ -130,6 +131,17 @@ def select_naively(shifts, limits_kw, weight=1):
     return victim_ids
 
 
+def check_victim_count(region, counter, expected_count):
+    """Require that every step's count is a lower bound, and right if it is called exact."""
+    if not ((excess_kw := region.machine.lines.compute_excess_kw(counter)) > 0).any():
+        return
+    scan = curtailment.VictimScan(region.machine, counter, excess_kw, is_by_start=False)
+    while scan.is_planning:
+        scan.create_step()()
+        assert scan.min_victim_count <= expected_count
+    assert scan.min_victim_count == expected_count or not scan.is_count_exact
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_victims_are_those_of_a_naive_model_across_seals_and_elections(seed):
     generator, grid = random.Random(seed), ScriptedGrid(limit_kw=100_000)
@@ -162,6 +174,7 @@ def test_victims_are_those_of_a_naive_model_across_seals_and_elections(seed):
     limits_kw = {interval: generator.choice(choices) for interval in intervals}
     for interval, limit_kw in limits_kw.items():
         set_limit(central, limit_kw, start_interval=interval, end_interval=interval + 1)
+    check_victim_count(central, CENTRAL_TO_SOUTH, len(select_naively(shifts, limits_kw)))
     leader, selected_ids = TickedLeader(central), []
 
     for _ in range(1000):
@@ -216,6 +229,7 @@ def test_victims_that_are_revoked_early_are_those_of_a_naive_model(seed):
         set_limit(
             central, limit_kw, direction=counter, start_interval=start, end_interval=start + 1
         )
+    check_victim_count(central, counter, len(select_naively(shifts, limits_kw, weight)))
     leader, selected_ids = TickedLeader(central), []
 
     for _ in range(3000):
@@ -574,8 +588,31 @@ def test_repetitions_of_a_large_preview_share_one_limited_count(monkeypatch, lim
     leader.finish_jobs()
 
     first, second = leader.results
-    assert first is second and first.has_more_shifts and 40 <= first.shift_count < 60
+    assert first is second
+    if limit_kw == 0:
+        assert first.has_more_shifts and 40 <= first.shift_count < 60
+    else:
+        assert (first.has_more_shifts, first.shift_count) == (False, 200)
     assert [each.id_low for each in first.victims] == list(map(get_id, shifts[:-11:-1]))
+
+
+@pytest.mark.parametrize("is_preview", [False, True])
+@pytest.mark.parametrize("limit_kw", [0, 100])
+def test_slow_count_ends_in_time_with_a_lower_bound(is_preview, limit_kw):
+    grid = ScriptedGrid(limit_kw=10_000)
+    _, central, south = grid.regions
+    shifts, leader = book_shifts(grid, central, south, 1000), StubLeader(central)
+    leader.get_monotonic_seconds = itertools.count(step=0.05).__next__
+
+    leader.serve_change(
+        create_change(SetLimit, limit_kw=limit_kw, curtail=True, preview=is_preview)
+    )
+
+    assert leader.finish_jobs() <= 61
+    (result,) = leader.results
+    assert result.has_more_shifts and (900 if limit_kw else 20) <= result.shift_count <= 900
+    assert bool(result.victims) == is_preview
+    assert {each.id_low for each in result.victims} <= set(map(get_id, shifts[100:]))
 
 
 def test_committed_limit_is_answered_after_a_bounded_count(monkeypatch):

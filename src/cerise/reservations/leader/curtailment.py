@@ -16,7 +16,7 @@ from cerise.config.topology import FULL_WEIGHT
 from cerise.protocol.codes import NO_DIRECTION, TIMESTAMP_COUNTER_BITS, Flag, Status
 from cerise.protocol.records import Records, copy_prefixes, join_records
 from cerise.reservations.leader.planning import admit_shifts, mark_ranks_from_cutoff, remove_shifts
-from cerise.reservations.leader.victim_proof import VictimProof
+from cerise.reservations.leader.victim_proof import VictimProof, count_min_victims
 from cerise.reservations.records import (
     ATTESTATION_STATUS,
     KEY_DTYPE,
@@ -117,11 +117,15 @@ class VictimScan:
         # lowest rank.
         self._min_added_kw = MAX_INTEGER // 2
         self._page_bounds: list[tuple[int, int, int]] = []
+        # A lower bound of all victims, which the first proof and the end of the passes raise.
+        self.min_victim_count, self.is_count_exact = 0, False
+        # The removed shifts that were not admitted again.
+        self._removed_count = 0
         self._pages = self._iterate_victims(self.view.live_rows)
         # Until this ends, the victims are proven ones. Later steps return again those that remain.
         self.is_planning = True
         self._proven_pages: Iterator[Records] | None = None
-        if is_by_start and not self._is_cleared[self._intervals - self._first_interval].all():
+        if not self._is_cleared[self._intervals - self._first_interval].all():
             bounds, files = get_bounds(self.view.catalog.files, self._first_interval)
             if sum(file.info.record_count for file in files) <= _MAX_UNCOVERED_ROW_COUNT:
                 self._proven_pages = self._iterate_proven_victims(
@@ -194,8 +198,11 @@ class VictimScan:
         if len(intervals) > 0:
             removed = select_overlapping_shifts(pending, intervals)
             remove_shifts(removed, self._pairs, self._first_interval, self._excess_kw)
+            self._removed_count = len(removed)
             spans = yield from self._remove_newest(spans, intervals)
             yield from self._admit_oldest(spans, intervals, removed)
+            self.min_victim_count = self._removed_count
+            self.is_count_exact = len(intervals) == len(self._intervals)
         self.is_planning, self._proven_pages = False, None
         if self._has_proven_victims:
             # The last pass omits the shifts that a new view shows as revoked.
@@ -248,6 +255,9 @@ class VictimScan:
             bounds = bounds.compress(np.isin(bounds["direction"], directions))
             for name in ("total_kw", "max_kw"):
                 bounds[name] *= -(-int(self._weights.max()) // FULL_WEIGHT) or 1
+            undecided = _NO_VICTIMS if self._pending is None else self._pending
+            peak = self._first_interval + int(excess_kw.argmax())
+            self.min_victim_count = count_min_victims(bounds, undecided, peak, int(excess_kw.max()))
             for index, offset in enumerate(self._intervals - self._first_interval):
                 excess = int(excess_kw[offset])
                 proof = VictimProof(bounds, self._intervals, thresholds_kw, index, excess)
@@ -313,6 +323,7 @@ class VictimScan:
         for shifts in self._read_candidates(span, intervals):
             if len(shifts) > 0:
                 remove_shifts(shifts, self._pairs, self._first_interval, self._excess_kw)
+                self._removed_count += len(shifts)
                 max_id, min_rank = int(shifts["id_high"].max()), int(shifts["rank"].min())
                 self._page_bounds.append((index, max_id, min_rank))
                 weighted_kw = int(shifts["power_kw"].min()) * int(shifts["weight"].min())
@@ -336,6 +347,7 @@ class VictimScan:
             shifts = shifts.compress(
                 admit_shifts(shifts, self._pairs, first_interval, self._excess_kw, cutoff_ranks)
             )
+            self._removed_count -= len(shifts)
             is_marked = mark_ranks_from_cutoff(shifts, first_interval, cutoff_ranks)
             spared_keys.append(_encode_keys(shifts.compress(is_marked)))
             return len(waiting[0])

@@ -22,6 +22,25 @@ _Integers = NDArray[np.int64]
 _LARGE_LOAD_SHARE = 0.25
 
 
+def _weigh_powers(shifts: Records) -> _Integers:
+    return np.asarray(-(-shifts["power_kw"].astype(np.int64) * shifts["weight"] // FULL_WEIGHT))
+
+
+def _sort_bounds(bounds: Records, interval: int) -> Records:
+    """Return those that may use `interval`, the largest shifts first."""
+    ends = bounds["end_interval"].astype(np.int64)
+    bounds = bounds.compress((ends - bounds["interval_count"] <= interval) & (interval < ends))
+    return bounds.take(np.argsort(-bounds["max_kw"]))
+
+
+def count_min_victims(bounds: Records, undecided: Records, interval: int, excess_kw: int) -> int:
+    """Return how many shifts `excess_kw` takes even if the largest and `undecided` ones go."""
+    bounds = _sort_bounds(bounds, interval)
+    excess_kw -= int(_weigh_powers(undecided).sum())
+    totals_kw = np.diff(bounds["total_kw"].cumsum().clip(max=max(excess_kw, 0)), prepend=0)
+    return int((totals_kw / bounds["max_kw"].clip(min=1)).sum())
+
+
 class VictimProof:
     """Takes all candidates that use the pivot, in batches of descending ranks.
 
@@ -39,11 +58,9 @@ class VictimProof:
     ) -> None:
         """`thresholds_kw` has the limit of each of the exceeded `intervals`."""
         self._intervals, self._pivot_index, self._excess_kw = intervals, pivot_index, excess_kw
+        bounds = _sort_bounds(bounds, intervals[pivot_index])
         ends = bounds["end_interval"].astype(np.int64)
-        starts, pivot = ends - bounds["interval_count"], intervals[pivot_index]
-        indexes = np.flatnonzero((starts <= pivot) & (pivot < ends))
-        indexes = indexes[np.argsort(-bounds["max_kw"][indexes])]
-        totals_kw, maxima_kw = bounds["total_kw"][indexes], bounds["max_kw"][indexes]
+        totals_kw, maxima_kw = bounds["total_kw"], bounds["max_kw"]
         is_small = totals_kw.cumsum() > _LARGE_LOAD_SHARE * excess_kw
         self._max_small_kw = int(maxima_kw.max(where=is_small, initial=1))
         is_small = maxima_kw <= self._max_small_kw
@@ -52,7 +69,7 @@ class VictimProof:
             np.minimum.accumulate(thresholds_kw[pivot_index:]),
         )
         small_kw = np.zeros_like(self._room_kw)
-        windows = self._find_windows(starts[indexes], ends[indexes])
+        windows = self._find_windows(ends - bounds["interval_count"], ends)
         np.add.at(small_kw.reshape(-1), windows, totals_kw * is_small)
         outside_kw = totals_kw.sum() - small_kw.cumsum(axis=0).cumsum(axis=1)
         self._outside_kw = outside_kw.reshape(-1)
@@ -66,7 +83,7 @@ class VictimProof:
     def remove_shifts(self, shifts: Records) -> Records:
         """Return the proven victims among the next `shifts`."""
         shifts = shifts.take(np.argsort(shifts["rank"]))
-        powers_kw = -(-shifts["power_kw"].astype(np.int64) * shifts["weight"] // FULL_WEIGHT)
+        powers_kw = _weigh_powers(shifts)
         self._excess_kw -= int(powers_kw.sum())
         excess_kw = self._excess_kw + powers_kw.cumsum()
         # A paired shift needs less room than its power, and equal ranks have no order here.

@@ -130,7 +130,7 @@ def _commit_change(
         # The scans read the shifts as of this entry, before the leader revokes more for it.
         excess_kw = machine.lines.compute_excess_kw(change.direction)
         pages = _iterate_revoked_shifts(machine, change.direction) if is_repetition else None
-        count = VictimCount(machine, change, excess_kw, result, pages)
+        count = VictimCount(machine, change, excess_kw, result, leader.get_monotonic_seconds, pages)
         count.run_queries(leader.queries, reply_to_all)
 
     is_repetition = change.change_id in machine.lines.records
@@ -183,4 +183,5 @@ def _preview_change(
     excess_kw = machine.lines.compute_excess_kw(
         change.direction, control.ChangeRecord(change, timestamp)
     )
-    VictimCount(machine, change, excess_kw, result).run_queries(leader.queries, reply_to_all)
+    count = VictimCount(machine, change, excess_kw, result, leader.get_monotonic_seconds)
+    count.run_queries(leader.queries, reply_to_all)
