@@ -19,8 +19,8 @@ on the status could tell them apart.
 Five in a row with no other response in the region are an outage. A lookup of a refused shift is not counted, or an audit of old timeouts would raise it.
 
 **Wrong guesses in the tests.** Eight batches of 1,000 did not overload a gateway, whose headroom is 8,192: the test booked 400,000 shifts and filled
-the line before it saw a 429. It now sends 24 batches while the writes take 0.2 s. The timeout names no region, so the banner names the source's
-gateway, and not the slow region.
+the line before it saw a 429. It now sends 24 batches while the writes take 0.2 s. The timeout names no region, so each replica now
+[times its own entries](bugs/dashboard/dashboard-misses-slow-region.md).
 
 ## A token that no gateway has checked
 

@@ -196,7 +196,8 @@ def test_rolled_back_region_names_the_command_and_gets_its_changes_back(tmp_path
             (tmp_path / name).rename(directory.data_directory)
             cluster.start_node(name, wait=False)
         log_paths = [each.log_path for each in directories.values()]
-        wait_until(lambda: any("`cerise region recover north`" in x.read_text() for x in log_paths))
+        advice = f"`cerise region recover north --cluster {cluster.path}`"
+        wait_until(lambda: any(advice in x.read_text() for x in log_paths))
 
         result = recover_region(cluster.path)
 

@@ -75,8 +75,9 @@ def test_running_replicas_with_empty_disks_name_the_command_and_recover(cluster,
         cluster.start_node(name, wait=False)
     for name in NORTH_REPLICAS:
         log_path = cluster.get_node_directory(name).log_path
-        wait_until(lambda path=log_path: "`cerise region recover north`" in path.read_text())
-        assert "`cerise region recover north`" in cluster.get_node_status(name)["action"]
+        command = f"`cerise region recover north --cluster {cluster.path}`"
+        wait_until(lambda path=log_path, text=command: text in path.read_text())
+        assert command in cluster.get_node_status(name)["action"]
     pids = list(map(cluster.get_pid, NORTH_REPLICAS))
 
     result = recover_region(cluster.path)

@@ -297,25 +297,27 @@ def describe_changed_health(page, statement):
 
 def test_banner_names_overload_wrong_clocks_and_a_rebuild(page):
     outage = "Outage: north rejects requests, because"
+    add_action, action = "state.nodes[0].action = 'run X'", "On north-replica-0: run X."
     for statement, expected_text in {
         "leader.rejection_cause = 'overloaded'": f"{outage} its leader is overloaded",
         "leader.rejection_cause = 'clock'": f"{outage} its clocks disagree",
         "leader.rejection_cause = 'rebuilding'": f"{outage} it is rebuilding",
-        "leader.is_leader = false; leader.action = 'run X'": "north has no leader (run X)",
-        "leader.rejection_cause = 'clock'; leader.action = 'run X'": "clocks disagree (run X)",
+        f"leader.is_leader = false; {add_action}": f"north has no leader. {action}",
+        f"leader.rejection_cause = 'clock'; {add_action}": f"clocks disagree. {action}",
         "gateway.reason_counts.overloaded++": "north-gateway-0 rejects some requests as overload",
         "gateway.answer_counts.unknown += 1": "north-gateway-0 gets no decision in time",
     }.items():
         assert expected_text in describe_changed_health(page, statement)
 
 
-def test_banner_names_a_promotion_and_the_missing_redundancy(page):
+def test_banner_names_a_promotion_and_the_missing_redundancy(cluster, page):
     add_standby = """state.nodes.push(
       { name: "standby", role: "replica", region_index: 0, index: 6, is_standby: true, state: "up" }
     );"""
     for statement, expected_text in {
         "": "Healthy",
-        "state.health[0].has_majority = false": "are lost, run `cerise region recover north`)",
+        "state.health[0].has_majority = false": "are lost, run `cerise region recover north "
+        f"--cluster {cluster.path}`)",
         "state.health[0].is_standby_leader = true": "Degraded: every region decides, but north "
         "runs without redundancy until all its replicas have caught up; standby is leading alone.",
     }.items():

@@ -12,8 +12,10 @@ import pytest
 from selenium.webdriver.common.by import By
 
 from cerise.bench.faults.hooks import STARTUP_DIRECTORY, Switch, map_switches
+from cerise.client import Client
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
+from cerise.identity.tokens import TokenRole
 from tests.dashboard.support import get_text, open_page, wait_for_text
 from tests.gateway.support import call_api
 from tests.gateway.test_http import create_body
@@ -143,15 +145,31 @@ def test_shedding_gateway_has_a_rejection_rate(cluster, page):
         wait_until(lambda: re.search("Rejected a second [1-9]", get_text(page, "summary")))
 
 
-def test_slow_transit_region_is_an_outage_of_its_source(cluster, page):
+def test_slow_transit_region_is_blamed_for_the_timeouts_of_its_source(cluster, page):
     token, reasons = issue_test_token(cluster), []
 
     with (
         delay_writes(cluster, CENTRAL, 1.2),
         repeat_in_background(lambda: reasons.extend(send_batch(cluster, token, 10, start="+5h"))),
     ):
-        wait_for_text(page, "health", "requests, because another region votes too late")
-        wait_for_text(page, "health", "north turns every request away")
+        wait_for_text(page, "health", "requests, because the votes of central arrive too late")
+        wait_for_text(page, "health", "central delays every request from north")
 
-        assert get_map_class(page, "north") == "bad"
+        wait_until(lambda: get_map_class(page, "central") == "bad")
+        wait_until(lambda: get_map_class(page, "north") == "warning")
     assert "timeout" in reasons
+
+
+def test_slow_region_shows_without_any_request(cluster, page):
+    with delay_writes(cluster, CENTRAL, 1.2):
+        wait_for_text(page, "health", "central is slow")
+
+    wait_for_text(page, "health", "Healthy")
+
+
+def test_gateway_reports_the_counts_from_before_its_first_reader(cluster):
+    with Client(cluster.path, issue_test_token(cluster, TokenRole.VIEWER)) as client:
+        send_batch(cluster, issue_test_token(cluster), 3, start="+100h")
+        health = client.get_health("north")
+
+    assert health.response_counts["rejected"] > health.earlier.response_counts["rejected"]

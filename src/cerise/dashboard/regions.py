@@ -49,6 +49,8 @@ class RegionReading(msgspec.Struct, frozen=True):
     lines: list[LineStatus]
     # By destination, the most power of one shift for the next hour.
     bookable_kw: dict[int, int]
+    # Of the replicas that need an administrator.
+    action_by_name: dict[str, str]
 
 
 async def _call_gateway(
@@ -157,14 +159,15 @@ class RegionReader:
         voter_count = len(self.alliance.list_voters(region_index))
         has_majority = is_standby_leader or 2 * running_count > voter_count
         view = RegionView(statuses, has_majority, reports, is_standby_leader) if reports else None
+        actions = {node.name: x.action for node, x in zip(replicas, statuses, strict=True) if x}
         # Without a majority, the call would occupy one of the operator's few call slots.
         channel = self._find_leader_channel(reports, statuses) if has_majority else None
         if channel is None:
-            return RegionReading(view, states, [], {})
+            return RegionReading(view, states, [], {}, actions)
         lines, bookable_kw = await asyncio.gather(
             self._read_lines(channel), _read_bookable_power(channel)
         )
-        return RegionReading(view, states, lines, bookable_kw)
+        return RegionReading(view, states, lines, bookable_kw, actions)
 
     async def _read_lines(self, channel: RegionChannel) -> list[LineStatus]:
         lines = await _call_gateway(channel, _LIST_LINES, LineReport)

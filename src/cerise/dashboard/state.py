@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import shlex
 import time
 from collections import Counter
 from collections.abc import Awaitable
@@ -12,6 +13,7 @@ from typing import TypeVar
 import msgspec
 
 from cerise.config.alliance import Node, Role
+from cerise.config.recovery_command import format_recovery_command, quote_command
 from cerise.config.sharing import SharingSettings
 from cerise.dashboard.nodes import NodeProber, NodeState
 from cerise.dashboard.regions import RegionReader, RegionView
@@ -63,6 +65,7 @@ class DirectionView(msgspec.Struct, frozen=True):
     unconfirmed: bool
     quota_kw_by_operator: dict[str, int]
     periods: list[Period]
+    confirm_command: str
 
 
 class NodeView(msgspec.Struct, frozen=True):
@@ -74,6 +77,8 @@ class NodeView(msgspec.Struct, frozen=True):
     state: NodeState
     # The newest cluster version that the node speaks. None if it did not answer.
     max_version: int | None
+    # What an administrator must do for a replica or an aggregator. Usually empty.
+    action: str
 
 
 class DashboardState(msgspec.Struct, frozen=True):
@@ -89,6 +94,9 @@ class DashboardState(msgspec.Struct, frozen=True):
     # [name, the region that books it, its line directions]
     interfaces: list[tuple[str, str, list[InterfaceMember]]]
     sharing: SharingSettings
+    prepare_timeout_ms: int
+    # By region, in backticks.
+    recovery_commands: list[str]
     latency_bounds_seconds: tuple[float, ...]
     directions: list[DirectionView]
     # By source and destination, the most power of one shift for the next hour.
@@ -111,7 +119,7 @@ async def _await_if_available(result: Awaitable[Result]) -> Result | None:
         return None
 
 
-def _describe_direction(status: LineStatus) -> DirectionView:
+def _describe_direction(status: LineStatus, directory: Path) -> DirectionView:
     periods = []
     for values, group in itertools.groupby(
         status.intervals,
@@ -126,8 +134,14 @@ def _describe_direction(status: LineStatus) -> DirectionView:
         intervals = list(group)
         start_ms = 1000 * int(intervals[0].start.timestamp())
         periods.append(Period(start_ms, start_ms + len(intervals) * INTERVAL_MS, *values))
+    arguments = shlex.join([status.line, "--from", status.source, "--cluster", str(directory)])
     return DirectionView(
-        status.line, status.source, status.unconfirmed, status.quota_kw_by_operator, periods
+        status.line,
+        status.source,
+        status.unconfirmed,
+        status.quota_kw_by_operator,
+        periods,
+        f"`cerise line confirm {arguments}`",
     )
 
 
@@ -135,6 +149,7 @@ class StateReader:
     """Keeps one token's connections. The cluster authorizes every read."""
 
     def __init__(self, directory: Path, token: str, prober: NodeProber) -> None:
+        self._directory = directory.resolve()
         self._prober = prober
         self._headers = {"authorization": f"Bearer {token}"}
         self._regions = RegionReader(directory, token, prober)
@@ -176,7 +191,9 @@ class StateReader:
             if disks and node.name in disks.low_disk_names and states[node] != "down":
                 states[node] = "low on disk"
         lines: list[LineStatus] = []
+        action_by_name = dict(disks.action_by_name) if disks else {}
         for region in regions:
+            action_by_name |= region.action_by_name
             states |= region.node_states
             lines += region.lines
         max_versions = {name: each.max_version for name, each in versions.items()}
@@ -189,6 +206,7 @@ class StateReader:
                 node.is_standby,
                 states[node],
                 max_versions.get(node.name),
+                action_by_name.get(node.name, ""),
             )
             for node in self._alliance.nodes
         ]
@@ -208,8 +226,13 @@ class StateReader:
                 )
             ],
             sharing=topology.sharing,
+            prepare_timeout_ms=topology.reservations.prepare_timeout_ms,
+            recovery_commands=[
+                quote_command(format_recovery_command(self._alliance, index), self._directory)
+                for index in range(len(names))
+            ],
             latency_bounds_seconds=LATENCY_BOUNDS_SECONDS,
-            directions=list(map(_describe_direction, lines)),
+            directions=[_describe_direction(line, self._directory) for line in lines],
             bookable_kw=[region.bookable_kw for region in regions],
             nodes=nodes,
             behind_names=[name for name, each in versions.items() if each.state == "behind"],

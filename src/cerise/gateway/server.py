@@ -97,6 +97,12 @@ class Gateway:
             await asyncio.sleep(_LEADER_CHECK_SECONDS)
             self._services.replicas.check_leader(time.monotonic())
 
+    async def sample_counts(self) -> None:
+        """Keep the recent response counts for health reports, until cancelled."""
+        while True:
+            self._services.sample_counts()
+            await asyncio.sleep(1.0)
+
     async def collect_garbage(self) -> None:
         """Run the full collections that are due, until cancelled."""
         with contextlib.closing(FullCollector()) as collector:
@@ -210,7 +216,7 @@ async def run_gateway(context: NodeContext) -> None:
     """Serve sites until `context.stop_event` is set."""
     gateway = Gateway(context)
     checks = gateway.check_leader(), gateway.check_tokens(), gateway.collect_garbage()
-    tasks = list(map(asyncio.create_task, checks))
+    tasks = list(map(asyncio.create_task, (*checks, gateway.sample_counts())))
     try:
         await context.stop_event.wait()
     finally:

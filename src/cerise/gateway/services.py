@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 
 import msgspec
 
@@ -30,7 +30,7 @@ from cerise.protocol.control import (
     ListSinks,
     ReadSchedule,
 )
-from cerise.protocol.health import RegionHealth
+from cerise.protocol.health import EarlierCounts, RegionHealth
 from cerise.protocol.shifts import ShiftCodec
 from cerise.runtime.context import NodeContext
 from cerise.transport.engine.engine import Engine
@@ -40,6 +40,7 @@ from cerise.transport.scheduler import CallerScheduler
 # to Python in each interval.
 _REVOCATION_TICK_SECONDS = 0.005
 _REVOCATION_INTERVAL_SECONDS = 0.025
+_COUNT_SAMPLE_COUNT = 15
 
 
 def identify_caller(principal: Principal) -> tuple[int, TokenRole, int]:
@@ -82,6 +83,8 @@ class GatewayServices:
         self.stream_counts: Counter[int] = Counter()
         # Closed binary connections by FailureCode.
         self.failure_counts: Counter[str] = Counter()
+        # By monotonic time, oldest first.
+        self._count_samples: deque[tuple[float, EarlierCounts]] = deque(maxlen=_COUNT_SAMPLE_COUNT)
         # GetStatus has its own slots, because it must succeed in an outage, in which the calls that
         # await a leader fill the others.
         self._call_slots: dict[tuple[int, TokenRole, bool], CallSlots] = defaultdict(CallSlots)
@@ -180,6 +183,24 @@ class GatewayServices:
             call = msgspec.structs.replace(call, filter=shift_filter)
         return await self.replicas.call_leader(call)
 
+    def sample_counts(self) -> None:
+        """Call it once a second."""
+        statistics = self.dispatcher.statistics
+        counts = EarlierCounts(
+            0,
+            statistics.get_response_counts(),
+            statistics.shed_count,
+            statistics.get_reason_counts(),
+        )
+        self._count_samples.append((time.monotonic(), counts))
+
+    def _get_earlier_counts(self) -> EarlierCounts | None:
+        if not self._count_samples:
+            return None
+        sample_time, counts = self._count_samples[0]
+        age_ms = round(1000 * (time.monotonic() - sample_time))
+        return msgspec.structs.replace(counts, age_ms=age_ms)
+
     async def _fetch_health(self) -> RegionHealth:
         statistics = self.dispatcher.statistics
         return RegionHealth(
@@ -191,4 +212,5 @@ class GatewayServices:
             statistics.latency_counts,
             statistics.get_reason_counts(),
             self.replicas.check_lease(),
+            self._get_earlier_counts(),
         )

@@ -517,6 +517,8 @@ class StreamStatus(msgspec.Struct, frozen=True):
     backlog_count: int
     reachable: bool
     halted: bool
+    # Without the peer's commit. 0 if it is unknown.
+    round_trip_ms: int = 0
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
@@ -540,6 +542,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     has_leader: bool = True
     # What an administrator must do so that the region decides, with the command. Usually empty.
     action: str = ""
+    # How long recent entries took to commit, or on a follower to be written. 0 if it is unknown.
+    commit_ms: int = 0
 
 
 ControlCall = (

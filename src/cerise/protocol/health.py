@@ -11,6 +11,15 @@ LATENCY_BOUNDS_SECONDS = tuple(
 )
 
 
+class EarlierCounts(msgspec.Struct, frozen=True):
+    """The counts of RegionHealth as they were `age_ms` ago."""
+
+    age_ms: int
+    response_counts: dict[str, int] = msgspec.field(name="answer_counts")
+    shed_count: int
+    reason_counts: dict[str, int]
+
+
 class RegionHealth(msgspec.Struct, frozen=True):
     """A gateway's result for `control.GetStatus`. Counts are since that gateway started."""
 
@@ -26,9 +35,13 @@ class RegionHealth(msgspec.Struct, frozen=True):
     reason_counts: dict[str, int] = {}
     # Without a lease from most of its replicas, the gateway serves nothing but this report.
     has_lease: bool = True
+    # From about 15 s ago, so that the first report shows the recent failures too.
+    earlier: EarlierCounts | None = None
 
 
 class DiskReport(msgspec.Struct, frozen=True):
     """The aggregators and operators that recently reported less than `min_free_disk_mib`."""
 
     low_disk_names: list[str]
+    # The `action` of each aggregator that needs an administrator.
+    action_by_name: dict[str, str] = {}

@@ -8,6 +8,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from cerise import __version__
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION
+from cerise.config.recovery_command import complete_commands
 from cerise.errors import UnavailableError
 from cerise.runtime.context import NodeContext
 from cerise.transport.http.messages import Request, Response, Route
@@ -31,9 +32,21 @@ def encode_status(context: NodeContext) -> bytes:
         "is_certificate_expired": context.is_certificate_expired,
         "has_free_disk": context.has_free_disk,
     }
-    actions = [str(status.get("action") or "")]
     if names := context.tls.list_incompatible_peers(context.alliance):
         status["incompatible_peers"] = names
+    if action := _join_actions(context, status.get("action")):
+        status["action"] = action
+    return msgspec.json.encode(status, enc_hook=str)
+
+
+def describe_action(context: NodeContext) -> str:
+    """Return the `action` of /status, or "" if the node needs no administrator."""
+    return _join_actions(context, context.get_role_status().get("action"))
+
+
+def _join_actions(context: NodeContext, role_action: object) -> str:
+    actions = [str(role_action or "")]
+    if names := context.tls.list_incompatible_peers(context.alliance):
         actions.append(
             f"refusing {', '.join(names)}, which do not speak cluster version "
             f"{context.alliance.active_version}; upgrade them to release {__version__}"
@@ -46,13 +59,13 @@ def encode_status(context: NodeContext) -> bytes:
     if context.has_outdated_address:
         actions.append("the manifest gives this node another address; restart it")
     if context.is_certificate_expired:
-        actions.append(
+        action = (
             "the certificate has expired by this machine's clock; if that is right, run "
-            "`cerise member renew`, and then `cerise member install` on this machine"
+            "`cerise member renew`, and then `cerise member install NODE --manifest alliance.json` "
+            "on this machine, with the authority's new manifest"
         )
-    if any(actions):
-        status["action"] = "; also, ".join(filter(None, reversed(actions)))
-    return msgspec.json.encode(status, enc_hook=str)
+        actions.append(complete_commands(action, context.directory))
+    return "; also, ".join(filter(None, reversed(actions)))
 
 
 async def start_admin_server(context: NodeContext) -> asyncio.Server:

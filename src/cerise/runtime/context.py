@@ -25,6 +25,7 @@ from cerise.config.alliance import (
 )
 from cerise.config.cluster_version import check_active_version
 from cerise.config.layout import NodeDirectory
+from cerise.config.recovery_command import complete_commands
 from cerise.errors import AuthorizationError, InputError
 from cerise.files import sync_directory
 from cerise.identity.authority import verify_first_manifest
@@ -236,6 +237,6 @@ class NodeContext:
 
     def get_role_status(self) -> Mapping[str, object]:
         status = {**self._get_raft_status(), **self._get_role_status()}
-        if not status.get("action") and (action := self._get_action()):
-            status["action"] = action
+        if action := status.get("action") or self._get_action():
+            status["action"] = complete_commands(str(action), self.directory)
         return status

@@ -32,7 +32,7 @@ from cerise.identity.manifests import check_successor, install_manifest, restore
 from cerise.identity.revocation_index import index_revocations
 from cerise.identity.revocations import combine_revocations, merge_revocations, restore_revocations
 from cerise.identity.tls import get_node_identity
-from cerise.runtime.admin import encode_status
+from cerise.runtime.admin import describe_action, encode_status
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Limits, Listener, open_connection
 
@@ -40,6 +40,8 @@ _PULL_METHOD = 1
 _PUBLISH_METHOD = 2
 # Returns /status to the administrator. Roles add the methods after it.
 STATUS_METHOD = 3
+# The dashboard reads an aggregator's `action` through a gateway.
+_ACTION_ROLES = Role.AGGREGATOR, Role.GATEWAY
 _MEAN_PULL_INTERVAL_SECONDS = 15.0
 _RETRY_INTERVAL_SECONDS = 1.0
 _CALL_TIMEOUT_SECONDS = 10.0
@@ -77,6 +79,8 @@ class Update(msgspec.Struct, frozen=True):
     is_sole_voter: bool = False
     # Likewise, the buckets that differ. `revocations` has the sender's entries of those.
     differing_buckets: list[int] | None = None
+    # In an aggregator's reply to a gateway, the `action` of its status.
+    action: str = ""
 
 
 def summarize_alliance(alliance: Alliance) -> Summary:
@@ -272,13 +276,14 @@ class GossipService:
         self._unreached_names.discard(peer.name)
         return True
 
-    async def _handle_pull(self, _connection: Connection, request: bytes) -> bytes:
+    async def _handle_pull(self, connection: Connection, request: bytes) -> bytes:
         theirs = msgspec.msgpack.decode(request, type=Summary)
         alliance = self._context.alliance
         is_behind = theirs.revision < alliance.revision
         index, buckets = index_revocations(alliance.revoked_tokens), []
         if theirs.revocation_digest != index.digest:
             buckets = index.list_differing_buckets(theirs.bucket_digests)
+        has_action = (self._context.node.role, connection.peer.role) == _ACTION_ROLES
         update = Update(
             self._context.manifest if is_behind else None,
             index.list_entries(buckets),
@@ -289,6 +294,7 @@ class GossipService:
             self._start_id,
             self._context.is_sole_voter(),
             buckets,
+            describe_action(self._context) if has_action else "",
         )
         return msgspec.msgpack.encode(update)
 

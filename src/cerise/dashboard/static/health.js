@@ -1,7 +1,7 @@
 // The state of each node, and one statement of the alliance's health.
 
-import { createHtml, createTable, replaceContent } from "./elements.js";
-import { describePeak, getLeader, isStreamUsable, listDirections, listLimits } from "./loads.js";
+import { createHtml, createTable, formatNumber, replaceContent } from "./elements.js";
+import { describePeak, getCommitMs, getLeader, isSlow, isStalled, isStreamUsable, isVoteLate, listDirections, listLimits } from "./loads.js";
 import { assessResponses } from "./responses.js";
 
 const REJECTION_CAUSES = {
@@ -46,10 +46,16 @@ export function describeNodes(state, role, regionIndex) {
 }
 
 export function getRegionClass(state, earlierStates, regionIndex) {
-  const { faults, isOutage } = assessResponses([...earlierStates, state], regionIndex);
-  if (!isDeciding(state.health[regionIndex]) || isOutage) return "bad";
+  const responses = state.region_names.map((_, index) => assessResponses([...earlierStates, state], index));
+  const { faults, isOutage, blamedIndexes } = responses[regionIndex];
+  const isBlamed = (isOutage && !blamedIndexes.length) || responses.some((each) => each.blamedIndexes.includes(regionIndex));
+  if (!isDeciding(state.health[regionIndex]) || isBlamed || isStalled(state, regionIndex)) return "bad";
   const isOwn = (node) => node.region_index === regionIndex && ["replica", "gateway"].includes(node.role);
-  return faults.length || listFaultyNodes(state).some(isOwn) ? "warning" : "good";
+  const hasLatePeer = getLeader(state.health[regionIndex]).streams.some((each) => isVoteLate(state, each) || !isStreamUsable(each));
+  const hasFaultyNode = [...listFaultyNodes(state), ...state.nodes.filter((node) => node.action)].some(isOwn);
+  if (faults.length || hasFaultyNode || hasLatePeer || isSlow(state, regionIndex)) return "warning";
+  // The first refresh only starts the measurement of commits.
+  return earlierStates.length ? "good" : "muted";
 }
 
 export function renderVersions(state) {
@@ -67,41 +73,71 @@ function describeMissingLeader(health) {
   return health.replicas.some(Boolean) ? "has no leader" : "has no gateway that reaches its replicas";
 }
 
-function describeAction(replicas) {
-  const action = replicas.find((replica) => replica?.action)?.action;
-  return action ? ` (${action})` : "";
+// Names each node's action. Of those that differ only in the node's directory, one is enough.
+function listActions(state) {
+  const nodeByAction = new Map();
+  for (const node of state.nodes.filter((each) => each.action)) {
+    const group = node.role === "replica" ? node.region_index : node.role;
+    // `this member` and `this machine` are another one on each node.
+    const key = /\bthis (member|machine|replica)/.test(node.action) ? node.name : `${group} ${node.action.replace(/`cerise node [^`]*`/g, "")}`;
+    if (!nodeByAction.has(key)) nodeByAction.set(key, node);
+  }
+  return [...nodeByAction.values()].map((node) => `On ${node.name}: ${node.action}.`);
 }
 
+// A region without a gateway may still have all of its replicas, and then needs no recovery.
 function describePromotion(state, regionIndex) {
-  const isStandby = (node) => node.role === "replica" && node.is_standby && node.region_index === regionIndex;
-  const canPromote = !state.health[regionIndex]?.has_majority && state.nodes.find(isStandby)?.state === "up";
-  return canPromote ? ` (if its replicas are lost, run \`cerise region recover ${state.region_names[regionIndex]}\`)` : "";
+  const replicas = state.nodes.filter((node) => node.role === "replica" && node.region_index === regionIndex);
+  const [standby, voters] = [replicas.find((node) => node.is_standby), replicas.filter((node) => !node.is_standby)];
+  const runningCount = voters.filter((node) => !["down", "unreachable"].includes(node.state)).length;
+  const hasMajority = state.health[regionIndex]?.has_majority ?? 2 * runningCount > voters.length;
+  return !hasMajority && standby?.state === "up" ? ` (start its replicas or, if they are lost, run ${state.recovery_commands[regionIndex]})` : "";
+}
+
+function describeSlowRegion(state, regionIndex) {
+  const [commitMs, timeoutMs] = [getCommitMs(state, regionIndex), state.prepare_timeout_ms].map((each) => formatNumber(each));
+  return `${state.region_names[regionIndex]} is slow: its commits take ${commitMs} ms, and a vote may take ${timeoutMs} ms (check its replicas' disks and load)`;
+}
+
+function describeFailingRegion(state, name, { blamedIndexes }) {
+  const blamedNames = blamedIndexes.map((index) => state.region_names[index]).join(" or ");
+  return blamedNames ? `${blamedNames} delays every request from ${name} beyond its deadline` : `${name} turns every request away`;
+}
+
+function describeStream(state, source, stream) {
+  const peer = state.region_names[stream.peer_region];
+  // A stalled peer has its own statement, and is the cause of its late acknowledgements.
+  if (!getLeader(state.health[stream.peer_region]) || isStalled(state, stream.peer_region)) return [];
+  if (!isStreamUsable(stream)) return [`${source} cannot reach ${peer}`];
+  return isVoteLate(state, stream) ? [`the votes of ${peer} reach ${source} too late, with a round trip of ${formatNumber(stream.round_trip_ms)} ms`] : [];
 }
 
 function listOutages(state, responses) {
   return state.region_names.flatMap((name, index) => {
     const leader = getLeader(state.health[index]);
-    if (!leader) {
-      const action = describeAction(state.health[index]?.replicas ?? []) || describePromotion(state, index);
-      return [`${name} ${describeMissingLeader(state.health[index])}${action}`];
-    }
-    const peers = leader.streams.filter((stream) => !isStreamUsable(stream) && getLeader(state.health[stream.peer_region]));
-    const hasUnconfirmedLine = state.directions.some((each) => each.source === name && each.unconfirmed);
+    const slowness = isStalled(state, index) ? [describeSlowRegion(state, index)] : [];
+    if (!leader) return [...slowness, `${name} ${describeMissingLeader(state.health[index])}${describePromotion(state, index)}`];
+    const commands = state.directions.filter((each) => each.source === name && each.unconfirmed).map((each) => each.confirm_command);
     const cause = REJECTION_CAUSES[leader.rejection_cause] ?? leader.rejection_cause;
     return [
-      ...(cause ? [`${name} rejects requests, because ${cause}${describeAction([leader])}`] : []),
-      ...(!cause && responses[index].isOutage ? [`${name} turns every request away`] : []),
-      ...peers.map((stream) => `${name} cannot reach ${state.region_names[stream.peer_region]}`),
-      ...(hasUnconfirmedLine ? [`${name} has unconfirmed lines`] : []),
+      ...(cause ? [`${name} rejects requests, because ${cause}`] : []),
+      ...slowness,
+      ...(!cause && responses[index].isOutage ? [describeFailingRegion(state, name, responses[index])] : []),
+      ...leader.streams.flatMap((stream) => describeStream(state, name, stream)),
+      ...(commands.length ? [`${name} has unconfirmed lines (their owners check the limits, and run ${commands.join(", ")})`] : []),
     ];
   });
 }
 
 function listOverloadedLines(state) {
-  return listLimits(state).flatMap(({ title, line }) => {
-    const peak = line && describePeak(line);
-    return peak?.isOverLimit ? [`${title} holds ${peak.power}, ${peak.period}, until its sites acknowledge`] : [];
-  });
+  return listLimits(state).flatMap(({ title, line }) =>
+    [false, true].flatMap((isCapped) => {
+      const periods = line?.periods.map((each) => (each.capped === isCapped ? each : { ...each, reserved_kw: 0 }));
+      const peak = periods && describePeak({ periods });
+      const outcome = isCapped ? "over a cap that lets its shifts run" : "until its sites acknowledge";
+      return peak?.isOverLimit ? [`${title} holds ${peak.power}, ${peak.period}, ${outcome}`] : [];
+    }),
+  );
 }
 
 function listRegionFaults(state, responses) {
@@ -110,6 +146,7 @@ function listRegionFaults(state, responses) {
     if (!isDeciding(state.health[index])) return [];
     return [
       ...(state.health[index].is_standby_leader ? [`${name} runs without redundancy until all its replicas have caught up`] : []),
+      ...(isSlow(state, index) && !isStalled(state, index) ? [describeSlowRegion(state, index)] : []),
       ...responses[index].faults,
       ...(unreadSources.includes(name) ? [`the lines from ${name} cannot be read`] : []),
     ];
@@ -131,6 +168,7 @@ function describeFaults(state, earlierStates) {
   if (outages.length) return ["bad", `Outage: ${causes}.`];
   if (overloads.length) return ["bad", `Over the limit: ${causes}.`];
   if (faults.length) return ["warning", `Degraded: every region decides, but ${causes}.`];
+  if (listActions(state).length) return ["warning", "Degraded: every region decides, but a node needs its administrator."];
   if (!earlierStates.length) return ["muted", "Every node is up. Counting responses…"];
   return ["good", "Healthy: every node is up, every region decides, and every line is within its limit."];
 }
@@ -139,5 +177,5 @@ function describeFaults(state, earlierStates) {
 export function describeHealth(state, ...earlierStates) {
   const [className, sentence] = describeFaults(state, earlierStates);
   const names = state.behind_names.join(", ");
-  return [className, names ? `${sentence} Behind in the upgrade: ${names}.` : sentence];
+  return [className, [sentence, ...listActions(state), ...(names ? [`Behind in the upgrade: ${names}.`] : [])].join(" ")];
 }

@@ -1,7 +1,7 @@
 // The coming hours of each line direction and interface, and its free capacity at a selected time.
 
 import { createChart, createHtml, createLabel, createSvg, formatTime, replaceContent } from "./elements.js";
-import { HOUR_MS, describePeak, formatPeriod, formatPower, listLimits, mergePeriods } from "./loads.js";
+import { HOUR_MS, computeFreePower, describePeak, findPeriod, formatPeriod, formatPower, listBlockedPeriods, listLimits, mergePeriods } from "./loads.js";
 
 const INTERVAL_MS = 300_000;
 const MAX_HORIZON_MS = 48 * HOUR_MS;
@@ -21,21 +21,23 @@ function getRange() {
 }
 
 // Says what a request at timeMs can get.
-function describeFreeCapacity({ line, obstacle, members }, timeMs) {
+function describeFreeCapacity(direction, timeMs) {
+  const { line, obstacle, members } = direction;
   if (obstacle) return createHtml("p", { class: "bad" }, `Takes no shifts: ${obstacle.cause}`);
-  const period = line.periods.find((each) => timeMs < each.end_ms) ?? line.periods.at(-1);
+  const [period, { name: interfaceName, freeKw }] = [findPeriod(line, timeMs), computeFreePower(direction, timeMs)];
   const { sharing, time_ms: nowMs } = shownState;
   const hasShares = timeMs > nowMs + sharing.beyond_hours * HOUR_MS;
   const shares = [["an operator", sharing.operator_percent], ["a site", members ? 100 : sharing.site_percent]]
     .filter(([, percent]) => hasShares && percent < 100)
     .map(([holder, percent]) => `${holder}'s share is ${formatPower(Math.floor((period.limit_kw * percent) / 100))} MW`);
   const quotas = Object.entries(line.quota_kw_by_operator).map(([name, quotaKw]) => `${name}'s quota is ${formatPower(quotaKw)} MW`);
-  const free = `${formatPower(period.free_kw)} MW free at ${formatTime(timeMs, nowMs)}`;
-  return createHtml("p", {}, [free, ...(period.free_kw ? [...shares, ...quotas] : [])].join("; "));
+  const free = `${formatPower(freeKw)} MW free at ${formatTime(timeMs, nowMs)}${interfaceName ? `, limited by ${interfaceName}` : ""}`;
+  return createHtml("p", {}, [free, ...(freeKw ? [...shares, ...quotas] : [])].join("; "));
 }
 
 // Lists each closure, and each limit if it changes, in the order of time.
-function listNotes(line) {
+function listNotes(direction) {
+  const { line } = direction;
   const limits = mergePeriods(line, "limit_kw").map((period) => {
     const text = `limit ${formatPower(period.limit_kw)} MW ${formatPeriod(period, line)}`;
     return period.limit_kw ? ["muted", text] : ["bad", `${text}, nothing fits`];
@@ -43,7 +45,8 @@ function listNotes(line) {
   const closures = mergePeriods(line, "closed")
     .filter((period) => period.closed)
     .map((period) => ["bad", `closed ${formatPeriod(period, line)}`]);
-  return [closures, limits.length > 1 ? limits : []].flatMap((notes) => {
+  const blocked = listBlockedPeriods(direction).map((period) => ["bad", `interface ${period.name} ${period.text} ${formatPeriod(period, line)}`]);
+  return [closures, blocked, limits.length > 1 ? limits : []].flatMap((notes) => {
     const omittedCount = notes.splice(MAX_NOTE_COUNT).length;
     if (omittedCount) notes.push(["muted", `and ${omittedCount} more; see cerise line schedule and show`]);
     return notes.map(([className, text]) => createHtml("p", { class: className }, text));
@@ -60,6 +63,7 @@ function drawHours(direction, { startMs, endMs, timeMs }) {
   const traceSteps = (field) =>
     periods.map((each) => `V${PLOT_HEIGHT - ((PLOT_HEIGHT - 2) * each[field]) / topKw}H${getX(each.end_ms)}`).join("");
   const blocked = periods.filter((each) => each.closed || each.limit_kw === 0 || direction.obstacle);
+  blocked.push(...listBlockedPeriods(direction).filter((each) => each.start_ms < endMs));
   const origin = `M0 ${PLOT_HEIGHT}`;
   const note = [peak.power, line.unconfirmed ? "unconfirmed" : peak.text, peak.period].join(", ");
   const figure = createChart(
@@ -78,7 +82,7 @@ function drawHours(direction, { startMs, endMs, timeMs }) {
     ticks.push(createSvg("line", { x1: x, x2: x, y1: 0, y2: 4 }));
     if (Math.abs(getX(ms) - 50) < 41) ticks.push(createSvg("text", { x, y: 15 }, formatTime(ms, 0)));
   }
-  figure.append(createSvg("svg", { class: "ticks", height: 17 }, ...ticks), ...(isTimeInvalid ? [] : [describeFreeCapacity(direction, timeMs)]), ...listNotes(line));
+  figure.append(createSvg("svg", { class: "ticks", height: 17 }, ...ticks), ...(isTimeInvalid ? [] : [describeFreeCapacity(direction, timeMs)]), ...listNotes(direction));
   const terms = direction.members?.map((each) => `${each.weight === 1 ? "" : `${each.weight} × `}${each.line}`);
   if (terms) figure.append(createHtml("p", { class: "muted" }, terms.join(" + ")));
   return figure;

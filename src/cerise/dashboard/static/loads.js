@@ -27,16 +27,77 @@ export function isStreamUsable(stream) {
   return stream.reachable && !stream.halted;
 }
 
+// Returns how long the region takes to commit an entry, or 0 if that is unknown. The median of its
+// replicas' times also holds while leaders come and go.
+export function getCommitMs(state, regionIndex) {
+  const health = state.health[regionIndex];
+  const times = (health?.replicas ?? []).flatMap((each) => each?.commit_ms ?? []).sort((first, second) => first - second);
+  return Math.max(getLeader(health)?.commit_ms ?? 0, times[times.length >> 1] ?? 0);
+}
+
+// A slow region takes half of the time that a vote may take.
+export function isSlow(state, regionIndex) {
+  return 2 * getCommitMs(state, regionIndex) >= state.prepare_timeout_ms;
+}
+
+// Whether the region's votes are late, however near the source is.
+export function isStalled(state, regionIndex) {
+  return getCommitMs(state, regionIndex) >= state.prepare_timeout_ms;
+}
+
+// Whether a vote of the stream's peer takes longer than its source waits.
+export function isVoteLate(state, stream) {
+  return stream.round_trip_ms + getCommitMs(state, stream.peer_region) >= state.prepare_timeout_ms;
+}
+
 // Returns why the direction takes no shifts at any time, as a map label and a sentence, or null.
 function findObstacle(state, source, destination, line) {
   const [leader, peerLeader] = [source, destination].map((name) => getLeader(state.health[state.region_names.indexOf(name)]));
   const stream = leader?.streams.find((each) => state.region_names[each.peer_region] === destination);
   if (line?.unconfirmed) return { label: "unconfirmed", cause: "its limits are unconfirmed" };
+  const stalledName = [source, destination].find((name) => isStalled(state, state.region_names.indexOf(name)));
+  if (stalledName) return { label: "no shifts", cause: `${stalledName} is too slow` };
   if (stream && !isStreamUsable(stream)) return { label: "no shifts", cause: `${destination} is unreachable` };
+  if (stream && isVoteLate(state, stream)) return { label: "no shifts", cause: `the votes of ${destination} arrive too late` };
   if (leader?.rejection_cause) return { label: "no shifts", cause: `${source} rejects requests` };
   // Without free disk, a region does not vote on the shifts of its peers either.
   if (peerLeader?.rejection_cause === "disk_full") return { label: "no shifts", cause: `${destination} is low on disk` };
   return null;
+}
+
+// Returns the interfaces that the direction counts toward. `line` is undefined if one cannot be read.
+function listInterfaces(state, lineName, source) {
+  return state.interfaces.flatMap(([name, , members]) =>
+    members
+      .filter((member) => member.line === lineName && member.source === source)
+      .map(({ weight }) => ({ name, weight, line: state.directions.find((each) => each.line === name) })),
+  );
+}
+
+function findInterfaceObstacle(interfaces) {
+  const unconfirmed = interfaces.find((each) => each.line?.unconfirmed);
+  if (unconfirmed) return { label: "unconfirmed", cause: `the limits of interface ${unconfirmed.name} are unconfirmed` };
+  const unread = interfaces.find((each) => !each.line);
+  return unread ? { label: "no shifts", cause: `interface ${unread.name} cannot be read` } : null;
+}
+
+export function findPeriod(line, timeMs) {
+  return line.periods.find((each) => timeMs < each.end_ms) ?? line.periods.at(-1);
+}
+
+// Returns the power that fits at timeMs, and the name of the interface that lowers it, if one does.
+export function computeFreePower({ line, interfaces = [] }, timeMs) {
+  return interfaces
+    .map(({ name, weight, line }) => ({ name, freeKw: Math.floor(findPeriod(line, timeMs).free_kw / weight) }))
+    .reduce((least, each) => (each.freeKw < least.freeKw ? each : least), { freeKw: findPeriod(line, timeMs).free_kw });
+}
+
+// Returns the periods in which an interface of the direction is closed or full, with that word as `text`.
+export function listBlockedPeriods({ interfaces = [] }) {
+  return interfaces.flatMap(({ name, weight, line }) => {
+    const periods = line?.periods.map((each) => ({ ...each, name, text: each.closed ? "closed" : each.free_kw < weight ? "full" : "" }));
+    return periods ? mergePeriods({ periods }, "text").filter((each) => each.text) : [];
+  });
 }
 
 export function listDirections(state) {
@@ -46,8 +107,9 @@ export function listDirections(state) {
       .map(([other]) => other);
     return [[first, second], [second, first]].map(([source, destination]) => {
       const line = state.directions.find((each) => each.line === name && each.source === source);
-      const [title, obstacle] = [`${source} → ${destination} (${name})`, findObstacle(state, source, destination, line)];
-      return { name, source, destination, title, line, obstacle, parallelNames };
+      const [title, interfaces] = [`${source} → ${destination} (${name})`, listInterfaces(state, name, source)];
+      const obstacle = findObstacle(state, source, destination, line) ?? findInterfaceObstacle(interfaces);
+      return { name, source, destination, title, line, obstacle, interfaces, parallelNames };
     });
   });
 }
@@ -107,7 +169,8 @@ export function describePeak(line, endMs = Infinity) {
 }
 
 // Describes the current interval and the next 11, like `cerise line list`.
-export function describeNextHour({ line, obstacle }) {
+export function describeNextHour(direction) {
+  const { line, obstacle, interfaces = [] } = direction;
   if (!line) return { ratio: 0, className: "muted", text: "unknown" };
   const [current] = line.periods;
   const endMs = current.start_ms + HOUR_MS;
@@ -115,6 +178,10 @@ export function describeNextHour({ line, obstacle }) {
   const problem =
     (peak.isOverLimit && peak.text) || obstacle?.label || (current.closed && "closed") || (current.limit_kw === 0 && "nothing fits");
   if (problem) return { ...peak, className: "bad", text: problem };
+  const blocked = listBlockedPeriods(direction).filter((each) => each.start_ms < endMs && each.end_ms > current.start_ms);
+  const blockedNow = blocked.find((each) => each.start_ms <= current.start_ms);
+  if (blockedNow) return { ...peak, className: "bad", text: `interface ${blockedNow.text}` };
   const isClosing = line.periods.some((each) => each.start_ms < endMs && (each.closed || each.limit_kw === 0));
-  return isClosing ? { ...peak, className: "warning" } : peak;
+  const isInterfaceTight = blocked.length || interfaces.some((each) => describePeak(each.line, endMs).className !== "load");
+  return isClosing || isInterfaceTight ? { ...peak, className: "warning" } : peak;
 }

@@ -1,7 +1,7 @@
 // What the gateways' response counters say about a region. A fault is held for HOLD_MS.
 
 import { addValues, formatNumber } from "./elements.js";
-import { subtractCounters } from "./loads.js";
+import { getLeader, isSlow, isVoteLate, subtractCounters } from "./loads.js";
 
 const HOLD_MS = 15_000;
 // Fewer failures are likely one site's invalid requests or lookups.
@@ -27,6 +27,19 @@ export function retainStates(earlierStates, state) {
 // Returns the gateway's counters between each two consecutive `states` that have its report.
 function listIncrements(states, regionIndex, gatewayName) {
   const reports = states.flatMap((each) => each.health[regionIndex]?.gateways.find((gateway) => gateway.gateway_name === gatewayName) ?? []);
+  return listDifferences(reports);
+}
+
+// Returns the gateway's counters from its own earlier sample until the first of `states`. That
+// sample is older than the first state only on a page that has just been opened.
+function listMissedIncrements(states, regionIndex, gatewayName) {
+  const findReport = (state) => state.health[regionIndex]?.gateways.find((gateway) => gateway.gateway_name === gatewayName);
+  const [firstState, latest] = [states.find(findReport), findReport(states.at(-1))];
+  const isMissed = latest?.earlier?.age_ms > states.at(-1).time_ms - firstState.time_ms;
+  return isMissed ? listDifferences([{ ...latest, ...latest.earlier }, findReport(firstState)]) : [];
+}
+
+function listDifferences(reports) {
   return reports.slice(1).map((report, index) => subtractCounters(report, { gateways: [reports[index]] }));
 }
 
@@ -47,12 +60,22 @@ function countOverloadRejections(counters) {
   return counters.reasonCounts.overloaded ?? counters.shedCount;
 }
 
+// Returns the cause of the region's late votes if the state shows one, and the other regions that it blames.
+function findDelayCause(state, regionIndex) {
+  if (isSlow(state, regionIndex)) return { cause: `${state.region_names[regionIndex]} is slow`, peerIndexes: [] };
+  const streams = getLeader(state.health[regionIndex])?.streams ?? [];
+  const lacksLeader = (health) => health && !getLeader(health);
+  const late = streams.filter((each) => lacksLeader(state.health[each.peer_region]) || isSlow(state, each.peer_region) || isVoteLate(state, each));
+  const names = late.map((each) => state.region_names[each.peer_region]);
+  return late.length ? { cause: `the votes of ${names.join(" or ")} arrive too late`, peerIndexes: late.map((each) => each.peer_region) } : null;
+}
+
 function countFailures(counters) {
   const reasons = Object.keys({ ...REFUSAL_CAUSES, ...REJECTION_CAUSES });
   return countReasons(counters, reasons) + countOverloadRejections(counters) + counters.answerCounts.unknown;
 }
 
-function describeGateway(name, increments) {
+function describeGateway(name, increments, delay) {
   const addCounts = (count) => addValues(increments.map(count));
   const describeCount = (count, describe) => (count ? [`${name} ${describe(`${formatNumber(count)} of ${formatNumber(addCounts(countResponses))} requests`)}`] : []);
   const describeReasons = (verb, causes) =>
@@ -63,7 +86,7 @@ function describeGateway(name, increments) {
     ...(isEveryResponse(increments.map((each) => [countRejections(each), countResponses(each)])) ? [`${name} rejects every request`] : []),
     ...describeCount(addCounts(countOverloadRejections), (share) => `rejects some requests as overload (${share})`),
     ...describeCount(addCounts((each) => each.answerCounts.unknown), (share) => `gets no decision in time for ${share}`),
-    ...describeReasons("refused", REFUSAL_CAUSES),
+    ...describeReasons("refused", { ...REFUSAL_CAUSES, ...(delay && { timeout: delay.cause }) }),
     ...describeReasons("rejected", REJECTION_CAUSES),
   ];
 }
@@ -75,9 +98,11 @@ function isEveryResponse(pairs) {
   return pairs.some(([failureCount, responseCount]) => (runCount = failureCount >= responseCount ? runCount + failureCount : 0) >= MIN_FAILURE_COUNT);
 }
 
-// Returns the faults of the region's gateways over `states`, and whether it has served no request.
+// Returns the faults of the region's gateways over `states`, whether it has served no request, and
+// the other regions that cause that.
 export function assessResponses(states, regionIndex) {
   const names = new Set(states.flatMap((each) => each.health[regionIndex]?.gateways.map((gateway) => gateway.gateway_name) ?? []));
+  const delay = states.map((each) => findDelayCause(each, regionIndex)).findLast(Boolean);
   const pairs = states.slice(1).map((state, index) => {
     const increments = [...names].flatMap((name) => listIncrements([states[index], state], regionIndex, name));
     return [addValues(increments.map(countFailures)), addValues(increments.map(countResponses))];
@@ -86,5 +111,6 @@ export function assessResponses(states, regionIndex) {
   const hasOnlyFailures = pairs.some(([failureCount]) => failureCount > 0) && pairs.every(([failureCount, responseCount]) => failureCount >= responseCount);
   const isOutage = isEveryResponse(pairs) || (hasOnlyFailures && Boolean(outagesByState.get(states.at(-2))?.has(regionIndex)));
   if (isOutage) outagesByState.set(states.at(-1), new Set(outagesByState.get(states.at(-1))).add(regionIndex));
-  return { faults: [...names].flatMap((name) => describeGateway(name, listIncrements(states, regionIndex, name))), isOutage };
+  const listAllIncrements = (name) => [listMissedIncrements, listIncrements].flatMap((list) => list(states, regionIndex, name));
+  return { faults: [...names].flatMap((name) => describeGateway(name, listAllIncrements(name), delay)), isOutage, blamedIndexes: isOutage ? (delay?.peerIndexes ?? []) : [] };
 }

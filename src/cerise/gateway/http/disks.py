@@ -29,6 +29,7 @@ class DiskEndpoints:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._low_disk_names: set[str] = set()
+        self._action_by_name: dict[str, str] = {}
         self._tasks: list[asyncio.Task[None]] = []
         self._next_refresh_time = -math.inf
 
@@ -36,7 +37,7 @@ class DiskEndpoints:
         return [Endpoint("GET", DISKS_PATH, self.list_low_disks, DiskReport)]
 
     async def list_low_disks(self, request: ApiRequest) -> Response:
-        """Name the aggregators and operators that are low on disk."""
+        """Name the aggregators and operators that are low on disk, and aggregators' actions."""
         require_staff_role(request.principal)
         roles = (Role.AGGREGATOR, Role.OPERATOR)
         nodes = [node for node in self._context.alliance.nodes if node.role in roles]
@@ -46,7 +47,8 @@ class DiskEndpoints:
             if self._tasks:
                 await asyncio.wait(self._tasks, timeout=_RESPONSE_TIMEOUT_SECONDS)
         names = [node.name for node in nodes if node.name in self._low_disk_names]
-        return Response(msgspec.json.encode(DiskReport(names)))
+        actions = {x.name: text for x in nodes if (text := self._action_by_name.get(x.name))}
+        return Response(msgspec.json.encode(DiskReport(names, actions)))
 
     async def _check_disk(self, node: Node) -> None:
         context = self._context
@@ -55,6 +57,7 @@ class DiskEndpoints:
                 update = await pull_update(context.alliance, node, context.tls.peer_client)
         except (CeriseError, TimeoutError):
             update = None
+        self._action_by_name[node.name] = update.action if update else ""
         if update is None or update.has_free_disk:
             self._low_disk_names.discard(node.name)
         else:

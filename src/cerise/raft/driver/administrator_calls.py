@@ -1,25 +1,32 @@
 """What an operator can tell a running group, and the status fields that ask for it."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 import msgspec
 import structlog
 
+from cerise.config.alliance import Node
 from cerise.config.raft import STANDBY_SLOT
 from cerise.config.recovery_command import FORCE_RECOVERY_COMMAND
 from cerise.config.units import format_time
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.tls import PeerIdentity
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
-from cerise.raft.core.resumption import attest_members, awaits_absent_member, has_lost_most_disks
+from cerise.raft.core.resumption import (
+    attest_members,
+    awaits_absent_member,
+    has_lost_most_disks,
+    list_resumable_incarnation_ids,
+)
 from cerise.raft.member.member import RaftMember
 from cerise.transport import Connection, Router
 
 ADMINISTRATOR_CALL_METHOD = 31
 
 _RESUME_ACTION = (
-    "the group cannot elect a leader without its absent members; start them or, if they stay down "
-    "and no running member's disk was rolled back to a copy, run `cerise node resume NODE`"
+    "the group cannot elect a leader without its absent members{absent}; start them or, if they "
+    "stay down and no running member's disk was rolled back to a copy, run "
+    "`cerise node resume NODE`"
 )
 _STALLED_DISK_ACTION = (
     "a log write of this member is overdue; repair its disk or free space on it, and restart no "
@@ -62,10 +69,21 @@ class ConfirmTime(msgspec.Struct, tag=True, frozen=True):
 AdministratorCall = Resume | ConfirmTime
 
 
+def _format_absent_members(member: RaftMember, nodes: Iterable[Node]) -> str:
+    state, present_ids = member.state, list_resumable_incarnation_ids(member.state)
+    names = [
+        node.name
+        for node in nodes
+        if node.index in state.peer_slots
+        and state.contact_by_slot[node.index].incarnation_id not in present_ids
+    ]
+    return f" ({', '.join(names)})" if names else ""
+
+
 def describe_member(
-    member: RaftMember, recovery_command: str = FORCE_RECOVERY_COMMAND
+    member: RaftMember, recovery_command: str = FORCE_RECOVERY_COMMAND, nodes: Iterable[Node] = ()
 ) -> dict[str, object]:
-    """Return the fields that every Raft member adds to /status."""
+    """Return the fields that every Raft member adds to /status. `nodes` name the members."""
     status = member.get_status()
     action = _RESUME_ACTION if status.needs_resumption else None
     if status.leader_slot is not None:
@@ -86,6 +104,7 @@ def describe_member(
             action = _ABSENT_MEMBER_ACTION
     if status.is_disk_stalled:
         action = _STALLED_DISK_ACTION
+    absent = _format_absent_members(member, nodes) if action == _RESUME_ACTION else ""
     return {
         "has_leader": status.leader_slot is not None,
         "member_count": member.state.member_count,
@@ -93,7 +112,7 @@ def describe_member(
         "disk_state": status.disk_state,
         "clock": status.clock_state,
         "clock_error_seconds": status.clock_error_seconds,
-        "action": action and action.format(recovery_command=recovery_command),
+        "action": action and action.format(recovery_command=recovery_command, absent=absent),
     }
 
 

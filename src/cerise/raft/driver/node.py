@@ -74,10 +74,11 @@ def create_driver(
 
     def get_raft_status() -> dict[str, object]:
         if context.node.role is Role.AGGREGATOR:
-            status = describe_member(driver.member)
+            status = describe_member(driver.member, nodes=nodes)
         else:
             command = format_recovery_command(context.alliance, context.node.region_index)
-            status = describe_member(driver.member, command)
+            voters = context.alliance.list_voters(context.node.region_index)
+            status = describe_member(driver.member, command, voters)
         # A duplicate is the cause of any other action, and makes `cerise node resume` unsafe.
         return {**status, "action": driver.duplicate_detector.get_action() or status["action"]}
 

@@ -1,5 +1,6 @@
 """Serves the calls of `cerise.protocol.control` on one replica."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -120,7 +121,7 @@ def _check_first_batch(replica: Replica) -> None:
     else:
         return
     if replica.raft.get_clock_state() == "unknown":
-        cause += ", and its time is not confirmed yet (see `cerise cluster status`)"
+        cause += ", and its time is not confirmed yet (see `cerise node status` on its replicas)"
     raise UnavailableError(f"{cause}; repeat the call")
 
 
@@ -151,6 +152,11 @@ def _find_action(replica: Replica, rejection_cause: str) -> str:
     return str(describe_member(replica.raft, command)["action"] or "")
 
 
+def _get_round_trip_ms(replica: Replica, peer: int) -> int:
+    seconds = float(replica.peers.arrays.channels["round_trip_seconds"][peer])
+    return round(1000 * seconds) if 0 < seconds < math.inf else 0
+
+
 def get_status(replica: Replica) -> control.ReplicaStatus:
     machine = replica.machine
     topology = replica.alliance.topology
@@ -173,6 +179,7 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
                 replica.peers.count_backlog(peer),
                 replica.peers.is_reachable(peer),
                 peer in machine.streams.halted_regions,
+                _get_round_trip_ms(replica, peer),
             )
             for peer in replica.peers.channel_peers
         ],

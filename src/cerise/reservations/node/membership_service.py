@@ -101,15 +101,18 @@ class MembershipService:
 
     def _get_standby_action(self, state: MemberState) -> str | None:
         alliance, region_index = self._context.alliance, self._context.node.region_index
+        names = ", ".join(node.name for node in alliance.list_voters(region_index))
         if state.is_sole_voter:
-            names = ", ".join(node.name for node in alliance.list_voters(region_index))
             return (
                 f"this standby serves alone until {names} have caught up; start or replace them, "
                 "and do not restart it meanwhile"
             )
         if not state.has_leader_role and state.now - state.leader_contact_time > _SILENCE_SECONDS:
             command = format_recovery_command(alliance, region_index)
-            return f"this standby hears no leader; if the region does not serve, run `{command}`"
+            return (
+                f"this standby hears no leader; if the region does not serve, start {names} and "
+                f"follow their actions or, if most of them are lost, run `{command}`"
+            )
         return None
 
     async def _handle_status(self, _request: bytes) -> bytes:

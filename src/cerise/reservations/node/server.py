@@ -24,6 +24,7 @@ from cerise.errors import (
     UnavailableError,
 )
 from cerise.identity.tls import PeerIdentity, get_node_identity
+from cerise.protocol.control import ReplicaStatus
 from cerise.protocol.replica_wire import CONFIRM_LOG_METHOD, CONTROL_CALL_METHOD, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.driver.node import create_driver
@@ -56,6 +57,7 @@ from cerise.reservations.node.recovery_service import RecoveryService, enter_man
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.node.search_metrics import SearchCollector
 from cerise.reservations.node.shift_changes import ChangePublisher
+from cerise.reservations.node.status_reporter import StatusReporter
 from cerise.reservations.peers.frame import STREAM_FRAME_KIND
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.queries.scheduler import Result as CallResult
@@ -126,6 +128,7 @@ class ReplicaServer:
         slot = context.alliance.get_node(context.settings.name).index
         self._replica = Replica(context.alliance, self._region, member, self, slot)
         ChangePublisher(self._router, self._replica, self._gateways)
+        self._status_reporter = StatusReporter(context, member)
         self._peer_links = PeerLinks(context, self._engine, self._replica, self._create_link)
 
     async def serve(self, membership_service: MembershipService) -> None:
@@ -367,4 +370,6 @@ class ReplicaServer:
         result = await future
         if isinstance(result, CeriseError):
             raise copy.copy(result)
+        if isinstance(result, ReplicaStatus):
+            result = self._status_reporter.complete_status(result)
         return encode_message(result)
