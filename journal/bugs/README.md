@@ -542,7 +542,7 @@ The importer inferred a column's meaning from its header or its values, and each
 - [Feed-in or another unit was ignored beside other words of a title](import/title-phrase-is-ignored.md)
 - [A unit before a meter's ID hid the ID, and other totals counted as IDs](import/total-word-masks-meter-id.md)
 - [A dotted or date-like ID in a title merged two meters](import/decimal-id-merges-meters.md)
-- [A clearly labelled total refuses the next export (open)](import/labelled-total-refuses-next-export.md)
+- [A clearly labelled total refuses the next export](import/labelled-total-refuses-next-export.md)
 
 ## Privacy budgets and trainers
 
@@ -688,6 +688,7 @@ A node or command trusted its own stored copy before it had heard from the other
 
 A command listed files or nodes by a fixed rule that a later feature outdated, or could not be repeated after an interruption.
 
+- [Misleading messages, exit codes and sentences that a newcomer met](operations/newcomer-messages.md)
 - [`member activate` gave up on a busy node](operations/activation-gives-up-on-busy-node.md)
 - [A backup included old key shares](operations/backup-includes-old-key-shares.md)
 - [A backup omitted the model checkpoints](operations/backup-omits-checkpoints.md)
@@ -720,6 +721,9 @@ A command listed files or nodes by a fixed rule that a later feature outdated, o
 
 It showed health from the absence of an error, as seen by one gateway or one leader. See [what it calls healthy](../dashboard-health.md).
 
+- [The dashboard said "Healthy" beside a slow region, or blamed its source](dashboard/dashboard-misses-slow-region.md)
+- [The dashboard ignored interfaces and caps](dashboard/dashboard-ignores-interfaces-and-caps.md)
+- [Actions were missing, wrong or could not be pasted](dashboard/actions-cannot-be-pasted.md)
 - [The dashboard showed figures where it had none](dashboard/dashboard-figures-for-unknown-values.md)
 - [The dashboard said "Healthy" beside a gateway that rejected everything](dashboard/dashboard-healthy-beside-cut-off-gateway.md)
 - [The dashboard was healthy beside an isolated replica](dashboard/dashboard-healthy-beside-isolated-member.md)

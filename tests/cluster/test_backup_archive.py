@@ -153,7 +153,7 @@ def test_archive_writes_nothing_outside_its_directory(tmp_path, key_path, recipi
 def test_failed_upload_is_not_recorded(node, tmp_path, recipient, command):
     arguments = "node", "backup", node.path, "--recipient", recipient, "--pipe-to", command
 
-    run_cerise(*arguments, exit_code=6)
+    assert "--pipe-to exited" in run_cerise(*arguments, exit_code=4).stderr
 
     assert not node.backup_marker_path.exists() and list_temporary_paths(tmp_path) == []
 

@@ -38,3 +38,9 @@ def test_stall_before_an_action_does_not_count_toward_its_timeout(tmp_path):
 def test_lasting_action_ends_the_wait(tmp_path):
     with pytest.raises(local.ActionRequiredError, match="confirm the clocks"):
         wait_for_statuses(tmp_path, (20, ACTION), (36, ACTION))
+
+
+def test_timeout_beside_an_action_leaves_the_nodes_running_for_its_command(tmp_path):
+    late_seconds = local.START_TIMEOUT_SECONDS + 1
+    with pytest.raises(local.ActionRequiredError):
+        wait_for_statuses(tmp_path, (late_seconds, ACTION), (late_seconds, ACTION))

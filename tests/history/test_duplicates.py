@@ -9,6 +9,8 @@ import pytest
 
 from cerise.config.alliance import Role
 from cerise.errors import InputError
+from cerise.learning.history.importer import import_files
+from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import CHUNK_SECONDS, HistoryStore
 from cerise.learning.synthetic import generate_history, generate_meter
@@ -201,3 +203,16 @@ def test_command_refuses_a_copy_in_another_unit_unless_allowed(tmp_path: Path) -
     run_cerise(*arguments, "--allow-duplicates")
 
     assert list_names(HistoryStore(node_path / "data" / "history")) == ["copy", "depot"]
+
+
+@pytest.mark.parametrize("register", [False, True])
+def test_copies_in_one_file_get_no_advice_that_needs_a_stored_series(store, tmp_path, register):
+    values = create_meter("A").values
+    rows = (f"{START + 900 * index},{value},{value}" for index, value in enumerate(values))
+    (path := tmp_path / "meters.csv").write_text("\n".join(["timestamp,A [kW],B [kW]", *rows]))
+
+    with pytest.raises(InputError, match="import only one of them, with --series"):
+        import_files(store, [path], ReadOptions(accept_mapping=True), register=register)
+
+    import_files(store, [path], ReadOptions(series_names=("A",)), register=register)
+    assert list_names(store) == ["A"]

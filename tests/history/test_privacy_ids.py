@@ -266,7 +266,7 @@ def test_token_registers_its_site_and_does_not_carry_the_id(administrator):
 
     output = administrator.run("issue", "--sites", "1-3", *options, group=token)
 
-    assert "1 sites, such as site-3, have no privacy ID" in output
+    assert "Note: site-3 has no privacy ID" in output
     administrator.operator.forward(*(create_month(f"site-{n}", meter=n) for n in (1, 2, 3, 9)))
     assert list(administrator.list_ids().values()) == [MALO, MALO, None, None]
     claims = administrator.run("inspect", administrator.path / "tokens/site-1.token", group=token)

@@ -13,7 +13,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 from ocpp.routing import on
-from ocpp.v16 import ChargePoint, call_result
+from ocpp.v16 import ChargePoint, call, call_result
 from websockets.asyncio.client import connect
 
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
@@ -109,8 +109,11 @@ async def receive_charging_profile(url):
             return call_result.SetChargingProfile("Accepted")
 
     async with connect(url, subprotocols=["ocpp1.6"], proxy=None) as connection:
-        task = asyncio.create_task(MockCharger("van", connection).start())
+        charger = MockCharger("van", connection)
+        task = asyncio.create_task(charger.start())
         try:
+            authorization = await charger.call(call.Authorize("tag"), suppress=False)
+            assert authorization.id_tag_info["status"] == "Accepted"
             return await asyncio.wait_for(profiles.get(), 60)
         finally:
             task.cancel()
@@ -136,7 +139,7 @@ def test_limit_survives_a_kill_and_reaches_a_charger(cluster):
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
         try:
             profile = asyncio.run(
-                receive_charging_profile(f"{server.stdout.readline().strip()}/van")
+                receive_charging_profile(f"{server.stdout.readline().strip()}/v%61n")
             )
         finally:
             server.kill()

@@ -15,7 +15,7 @@ import click
 from cerise.cli.common import LocalPath, format_option, node_argument, print_result
 from cerise.config.layout import NodeDirectory
 from cerise.config.units import format_time
-from cerise.errors import InputError, StorageError
+from cerise.errors import InputError, StorageError, UnavailableError
 from cerise.files import sync_directory
 from cerise.paths import is_directory, path_exists
 from cerise.runtime.copying import create_temporary_directory
@@ -24,6 +24,7 @@ from cerise.runtime.copying import create_temporary_directory
 if TYPE_CHECKING:
     from cerise.cluster.backup import BackupIndex
 
+_UPLOADER_EXIT_SECONDS = 1.0
 _STANDARD_STREAM = Path("-")
 # Not resolved here, because the link /dev/stdin leads to no name if it is a pipe.
 _BACKUP_PATH = LocalPath(allow_dash=True)
@@ -177,6 +178,13 @@ def _open_output(path: Path) -> Iterator[IO[bytes]]:
         raise StorageError(f"cannot create {path}: {error}") from None
 
 
+def _create_upload_error(exit_code: int) -> UnavailableError:
+    return UnavailableError(
+        f"--pipe-to exited with {exit_code} before the upload succeeded, so no backup is recorded; "
+        "check that command, and repeat the backup"
+    )
+
+
 @contextmanager
 def _run_uploader(command: str) -> Iterator[IO[bytes]]:
     """Yield the command's input. After an error it is killed, so it sees no end of file."""
@@ -188,7 +196,12 @@ def _run_uploader(command: str) -> Iterator[IO[bytes]]:
         yield process.stdin
         process.stdin.close()
         if process.wait() != 0:
-            raise StorageError(f"--pipe-to exited with {process.returncode}; no backup is recorded")
+            raise _create_upload_error(process.returncode)
+    except (StorageError, BrokenPipeError):
+        # The write fails if the command has ended, which is no fault of the node's files.
+        with suppress(subprocess.TimeoutExpired):
+            raise _create_upload_error(process.wait(_UPLOADER_EXIT_SECONDS)) from None
+        raise
     finally:
         if process.returncode is None:
             os.killpg(process.pid, signal.SIGKILL)

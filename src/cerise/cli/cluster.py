@@ -1,5 +1,6 @@
 """`cerise cluster`."""
 
+import shlex
 import signal
 import sys
 from pathlib import Path
@@ -12,6 +13,7 @@ from cerise.cluster.rolling_restart import restart_nodes
 from cerise.config.alliance import Role
 from cerise.config.cluster_version import check_active_version
 from cerise.config.layout import NodeDirectory
+from cerise.config.units import parse_duration_seconds
 from cerise.errors import InputError
 from cerise.paths import path_exists
 
@@ -26,6 +28,16 @@ role_option = click.option(
     callback=lambda _context, _parameter, names: [Role(name) for name in names] or None,
     help="Only the nodes of this role. Can be repeated.",
 )
+
+
+def _parse_timeout_seconds(text: str) -> float:
+    try:
+        seconds = float(text)
+    except ValueError:
+        seconds = parse_duration_seconds(text)
+    if not seconds > 0:
+        raise InputError(f"--timeout {text} is not positive; pass a duration such as 90s")
+    return seconds
 
 
 def _format_remark(process: ProcessStatus) -> str:
@@ -71,10 +83,10 @@ def command() -> None:
 @click.option(
     "--timeout",
     "timeout_seconds",
-    type=click.FloatRange(min=0, min_open=True),
-    default=START_TIMEOUT_SECONDS,
+    callback=lambda _context, _parameter, text: _parse_timeout_seconds(text),
+    default=f"{START_TIMEOUT_SECONDS:g}s",
     show_default=True,
-    help="Seconds to wait until every node is ready.",
+    help="How long to wait until every node is ready. A plain number is in seconds.",
 )
 @format_option
 def start_cluster(directory: Path, roles: list[Role] | None, timeout_seconds: float) -> None:
@@ -94,8 +106,14 @@ def start_cluster(directory: Path, roles: list[Role] | None, timeout_seconds: fl
 @directory_argument
 @format_option
 def show_status(directory: Path) -> None:
-    """Show each node's process, readiness and leadership."""
-    print_status(LocalCluster(directory))
+    """Show the process, readiness and leadership of each node that has its directory here."""
+    cluster = LocalCluster(directory)
+    if not cluster.list_nodes():
+        raise InputError(
+            f"{directory} holds no node directory; run `cerise node status NODE` on a node's "
+            f"machine, or `cerise dashboard --cluster {shlex.quote(str(directory))}` for all nodes"
+        )
+    print_status(cluster)
 
 
 @command.command("restart")

@@ -142,6 +142,8 @@ def _find_owner_directory(directory: Path, operator: str | None) -> NodeDirector
         raise InputError(f"{directory} has no operator node, because training is not enabled")
     if operator is None:
         raise InputError(f"pass --operator with one of {', '.join(nodes)}")
+    if operator not in nodes and operator in (each.name for each in alliance.topology.operators):
+        raise InputError(f"operator={operator!r} does not train, so it has no history or budget")
     find_name_index("operator", operator, list(nodes))
     owner_directory = get_directory(nodes[operator].name)
     owner_directory.load_settings()
@@ -258,16 +260,16 @@ def import_history(
                 raise
             accepted.append((error.header_row, error.mapping))
     imported_names = {result.name for result in report.series}
-    confidential_names = [
-        summary.name
-        for summary in store.list_series(SeriesKind.PRICE)
-        if summary.name in imported_names and not summary.is_public
-    ]
+    prices = [each for each in store.list_series(SeriesKind.PRICE) if each.name in imported_names]
+    confidential_names = [summary.name for summary in prices if not summary.is_public]
     unconfirmed_names = sorted(imported_names & _list_unregistered_names(directory))
     notes = [_format_unregistered(unconfirmed_names)]
     if report.skipped_names:
         reason = "incomplete, or neither a site's load nor a price"
         notes.insert(0, f"Not imported ({reason}): {', '.join(report.skipped_names)}")
+    unplaced_names = [x.name for x in prices if not x.region]
+    if unplaced_names and not path_exists(directory.settings_path):
+        notes.append(f"A site uses no price that lacks --region: {', '.join(unplaced_names)}")
     id_by_name = store.list_privacy_ids()
     notes += [
         f"Saved for files with the same header row:\n{format_mapping(mapping, id_by_name)}"

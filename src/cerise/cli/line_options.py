@@ -78,13 +78,14 @@ def format_result(result: LineChangeResult, status_command: str = "cerise line s
         explanations["pending"] = (
             ": this region has the change, but too few other regions have confirmed it, so the "
             "loss of its disks could undo it; repeat the command until it is applied, and check "
-            "the connections and clocks with `cerise cluster status`"
+            "the connections and clocks with `cerise node status NODE` on the replicas"
         )
     verb = "would be " if result.preview and result.status != "refused" else ""
     lines = [
         f"{format_direction(result)}: {verb}{result.status}{explanations[result.status]}",
         *(
-            f"  {format_moment(each.start)}  {format_power(each.reserved_kw)} reserved"
+            f"  {format_moment(each.start)}"
+            + ("" if result.changes_price else f"  {format_power(each.reserved_kw)} reserved")
             for each in result.excess[:_MAX_PRINTED_EXCESS_COUNT]
         ),
     ]
@@ -93,8 +94,10 @@ def format_result(result: LineChangeResult, status_command: str = "cerise line s
     count = f"at least {result.shift_count}" if result.has_more_shifts else result.shift_count
     if result.shift_count > 0 and not result.preview:
         lines.append(f"Shifts that are being revoked: {count}")
+    if result.shifts or (result.preview and result.shift_count > 0):
+        lines.append(f"Shifts that would be revoked: {count}")
     if result.shifts:
-        lines += [f"Shifts that would be revoked: {count}", format_shifts(result)]
+        lines.append(format_shifts(result))
     return "\n".join(lines)
 
 

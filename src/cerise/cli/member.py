@@ -279,8 +279,8 @@ def apply_topology_file(
         directory.topology_path
     ):
         write_file_atomically(directory.topology_path, content, mode=0o644)
-    changes += finish_growths(directory, timeout_seconds, _report_progress)
-    _publish_and_print(cluster_directory, load_alliance(cluster_directory), changes)
+    results = finish_growths(directory, timeout_seconds, _report_progress, is_repeated=not changes)
+    _publish_and_print(cluster_directory, load_alliance(cluster_directory), changes + results)
 
 
 @command.command("move")
@@ -297,12 +297,22 @@ def move_replica(cluster_directory: Path, name: str, cancel: bool, wait: str | N
     timeout_seconds = math.inf if wait is None else parse_duration_seconds(wait)
     directory = ClusterDirectory(cluster_directory)
     synchronize_authority(directory)
-    name = load_alliance(cluster_directory).get_node(name).name
+    current = load_alliance(cluster_directory)
+    node = current.get_node(name)
+    name, has_move = node.name, current.find_move(node.name) is not None
+    # A replica that has moved is no founder, so the command can be repeated after its handover.
+    if node.role is Role.REPLICA and node.is_founder and not (has_move or cancel):
+        raise InputError(
+            f"no move of {name} is approved, so it stays on {node.host}; keep that machine "
+            "running, and first run `cerise member approve --move` with the new machine's request"
+        )
     if cancel:
         alliance = cancel_move(directory, name)
     else:
         alliance = finish_move(directory, name, timeout_seconds, _report_progress)
     change = f"{name} is on {alliance.get_node(name).host}; stop its process on any other machine"
+    if not (has_move or cancel):
+        change = f"No move of {name} was under way. It is on {node.host}; keep that machine running"
     _publish_and_print(cluster_directory, alliance, [change])
 
 

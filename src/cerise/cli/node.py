@@ -143,6 +143,13 @@ def force_recovery(directory: NodeDirectory, confirm: bool, discard_log: bool) -
         "other regions recorded. The lines that leave a recovered region take no new shifts until "
         "their owners repeat any later limits, closures and quotas, and run `cerise line confirm`."
     )
+    if node.role is Role.AGGREGATOR:
+        position = f"ends at term {report.last_term}, index {report.last_index}"
+        content = f"{position}, written at {last_time}" if report.last_time_ms else "has no entry"
+        loss = (
+            f"This disk {content}. The later records of rounds are lost, and so are the later "
+            "models, except for the latest one that the operators hold."
+        )
     if discard_log and node.role is Role.AGGREGATOR:
         loss = (
             "The round log starts empty, so the records of rounds and the older models are lost. "

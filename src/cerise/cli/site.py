@@ -91,7 +91,11 @@ def create_site(
 
 @command.command("run")
 @click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
-@click.option("--once", is_flag=True, help="Decide the next interval now, and exit.")
+@click.option(
+    "--once",
+    is_flag=True,
+    help="Decide the next interval now, and exit. Its shifts stay booked for up to an hour.",
+)
 @format_option
 def run_site(directory: Path, once: bool) -> None:
     """Run the site in DIRECTORY until SIGTERM or Ctrl-C, and print each decision.

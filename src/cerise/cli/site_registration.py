@@ -39,7 +39,7 @@ def register_forwarding_sites(
         return f"Warning: {error}"
     if not names:
         return ""
-    return (
-        f"Note: {len(names)} sites, such as {names[0]}, have no privacy ID, so their readings do "
-        "not train. Register them with `cerise data confirm --privacy-ids FILE`."
-    )
+    subject = f"{len(names)} sites, such as {names[0]}, have no privacy ID, so their"
+    if len(names) == 1:
+        subject = f"{names[0]} has no privacy ID, so its"
+    return f"Note: {subject} readings do not train. Run `cerise data confirm --privacy-ids FILE`."

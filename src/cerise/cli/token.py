@@ -13,7 +13,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cerise.cli.common import LocalPath, cluster_option, format_option, format_table, print_result
-from cerise.cluster.fetching import fetch_revocations
+from cerise.cluster.fetching import fetch_revocations, has_certificate
 from cerise.cluster.publishing import publish_directory
 from cerise.cluster.revoking import confirm_revocation
 from cerise.config.alliance import Alliance, Revocation, Role, load_alliance
@@ -95,9 +95,13 @@ def _list_inventory_directories(path: Path, alliance: Alliance, operator_index: 
 def _load_current_alliance(path: Path) -> Alliance:
     alliance, has_source = fetch_revocations(path)
     if not has_source:
+        cause, correction = "no node was reached", "once a node is reachable"
+        if not has_certificate(path):
+            cause = "this directory has no certificate with which to ask the nodes"
+            correction = "in the operator's node directory"
         click.echo(
-            f"Warning: no node was reached, so only the revocations in {path} are known. A token "
-            "may already be revoked, even a new site token; repeat this once a node is reachable.",
+            f"Warning: {cause}, so only the revocations in {path} are known. A token may already "
+            f"be revoked, even a new site token; repeat this {correction}.",
             err=True,
         )
     return alliance
@@ -283,7 +287,7 @@ def issue_access_token(
     try:
         record_tokens(directory, principals)
     except StorageError:
-        # Only `token revoke --id` reads the other roles' records.
+        # A corrupt inventory must not keep a control room from its token.
         if has_sites:
             raise
     for path, token, secret in zip(paths_by_site.values(), tokens, renewal_secrets, strict=True):
@@ -305,7 +309,7 @@ def issue_access_token(
             "a host in the topology.",
             err=True,
         )
-    if notice:
+    if notice and operator_index in alliance.topology.list_trainer_indexes():
         click.echo(notice, err=True)
     claims = [_describe_principal(alliance, principal) for principal in principals]
     if output_directory is not None:
@@ -348,9 +352,18 @@ def _parse_lifetime_seconds(text: str) -> float:
 @cluster_option
 @_operator_option
 @click.option("--site", "site_index", type=int, help="Only the tokens of this site.")
+@click.option(
+    "--role",
+    "roles",
+    type=click.Choice(list(map(str, TokenRole))),
+    multiple=True,
+    help="The tokens of this role instead. Can be repeated.",
+)
 @format_option
-def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: int | None) -> None:
-    """List the operator's site and fleet tokens, the first to expire first.
+def list_tokens(
+    cluster_directory: Path, operator_name: str | None, site_index: int | None, roles: list[str]
+) -> None:
+    """List the operator's site and fleet tokens, or those of --role, the first to expire first.
 
     Run it on the operator's machine, where its node records each renewal. Tokens that expired
     over 90 days ago, or that release 0.2.0 or earlier issued, are not shown.
@@ -358,7 +371,7 @@ def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: 
     alliance = _load_current_alliance(cluster_directory)
     operator_index, _ = _load_operator_key(cluster_directory, alliance, operator_name)
     issued = _load_issued_tokens(cluster_directory, alliance, operator_index)
-    stored = [each for each in issued if each.role in _SITE_ROLES]
+    stored = [each for each in issued if each.role in (roles or _SITE_ROLES)]
     latest = {each.token_id: each for each in sorted(stored, key=lambda each: each.expiry_seconds)}
     verifier, now = TokenVerifier(alliance), time.time()
 
@@ -433,7 +446,9 @@ def revoke_token(
     elif token_id is not None:
         token_id = token_id.strip().lower()
         if re.fullmatch(r"[0-9a-f]{16}", token_id) is None:
-            raise InputError("--id is not 16 hexadecimal digits; copy it from `cerise token list`")
+            raise InputError(
+                "--id is not 16 hexadecimal digits; copy it from `cerise token list --role ROLE`"
+            )
         issuer_index = _find_issuer_index(cluster_directory, alliance, token_id)
         is_issuer_known = issuer_index is not None
         if issuer_index is not None:

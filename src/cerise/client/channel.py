@@ -300,7 +300,10 @@ class RegionChannel:
         finally:
             result = self._call_results.pop(number)
         if result is None:
-            raise _create_timeout_error(link, seconds)
+            raise UnavailableError(
+                f"region {region.name} did not complete the call in time, although its gateway "
+                "responds; it may have no leader, or be overloaded"
+            )
         return result
 
     async def _wait_for_result(self, link: Link, number: int, timeout_seconds: float) -> None:

@@ -14,7 +14,7 @@ from cerise.config.alliance import (
     load_alliance,
     load_revocations,
 )
-from cerise.config.layout import ClusterDirectory
+from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.errors import CeriseError
 from cerise.identity.revocations import combine_revocations, restore_revocations
 from cerise.identity.tls import create_admin_context
@@ -49,6 +49,12 @@ def fetch_updates(
 
     asyncio.run(pull_from_nodes())
     return updates
+
+
+def has_certificate(path: Path) -> bool:
+    """Return whether commands in the directory `path` can call nodes. A client's cannot."""
+    paths = ClusterDirectory(path).admin_credential_path, NodeDirectory(path).certificate_path
+    return any(map(path_exists, paths))
 
 
 def fetch_revocations(path: Path) -> tuple[Alliance, bool]:

@@ -5,6 +5,7 @@ key proofs, and each must be on all five replicas before the next (journal/learn
 """
 
 import math
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -16,15 +17,20 @@ from cerise.cluster.region_access import RegionAccess, describe_unready_nodes, r
 from cerise.config.alliance import GrowthPhase, load_alliance
 from cerise.config.layout import ClusterDirectory
 
+_START_TIMEOUT_SECONDS = 30.0
+_START_POLL_SECONDS = 0.5
+
 
 def finish_growths(
     directory: ClusterDirectory,
     timeout_seconds: float | None,
     report_progress: Callable[[str], None],
+    is_repeated: bool = False,
 ) -> list[str]:
     """Finish each growth, and return what happened.
 
-    Without `timeout_seconds`, skip a region of which some replica does not answer.
+    Without `timeout_seconds`, skip a region of which some replica does not answer. If the growth
+    `is_repeated` after all replicas have joined, first give them time to start.
     """
     alliance, results = load_alliance(directory.path), []
     for growth in alliance.growths:
@@ -32,8 +38,9 @@ def finish_growths(
             continue
         access = RegionAccess(directory, growth.region_index)
         name = alliance.topology.regions[growth.region_index].name
-        statuses = access.fetch_statuses(access.replicas)
-        absent_names = [node.name for node in access.replicas if node not in statuses]
+        has_joined = is_repeated and all(node.key_fingerprint for node in access.replicas)
+        wait_seconds = _START_TIMEOUT_SECONDS if has_joined and timeout_seconds is None else 0
+        absent_names = _list_absent_names(access, wait_seconds)
         if absent_names and timeout_seconds is None:
             results.append(
                 f"{name} has not finished growing; once {', '.join(absent_names)} have joined and "
@@ -48,6 +55,17 @@ def finish_growths(
         )
         results.append(f"{name} has grown to {len(access.replicas)} replicas")
     return results
+
+
+def _list_absent_names(access: RegionAccess, timeout_seconds: float) -> list[str]:
+    """Return the replicas that do not answer within `timeout_seconds`."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        statuses = access.fetch_statuses(access.replicas)
+        names = [node.name for node in access.replicas if node not in statuses]
+        if not names or time.monotonic() >= deadline:
+            return names
+        time.sleep(_START_POLL_SECONDS)
 
 
 def _advance_growth(directory: ClusterDirectory, region_index: int) -> str | None:

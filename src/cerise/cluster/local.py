@@ -144,9 +144,11 @@ class LocalCluster:
             self._wait_for_streams([node for node in nodes if node.role is Role.REPLICA])
         except ActionRequiredError:
             raise
-        except BaseException:
+        except BaseException as error:
             self._wait_for_launchers()
             self._signal_and_wait([node.name for node in stopped_nodes], signal.SIGKILL)
+            if isinstance(error, UnavailableError) and stopped_nodes:
+                error.args = (f"{error}\nThe nodes that this command started were stopped again.",)
             raise
 
     def start_node(self, name: str, *, wait: bool = True) -> None:
@@ -251,14 +253,15 @@ class LocalCluster:
                 elif action_time is None:
                     # The previous poll can be many seconds old on a starved machine.
                     action_time = time.monotonic()
-                elif time.monotonic() - action_time > _ACTION_TIMEOUT_SECONDS:
+                elif time.monotonic() > min(action_time + _ACTION_TIMEOUT_SECONDS, deadline):
                     raise ActionRequiredError(f"node {name} is not ready: {status['action']}")
                 for other_name in all_names:
                     if self.get_pid(other_name) is None:
                         raise CeriseError(
                             f"node {other_name} exited{self.read_log_tail(other_name)}"
                         )
-                if time.monotonic() > deadline:
+                # The command that an action names needs the nodes to keep running.
+                if time.monotonic() > deadline and action_time is None:
                     raise UnavailableError(
                         f"node {name} is not ready after {timeout_seconds:g} s"
                         + self.read_log_tail(name)

@@ -112,13 +112,15 @@ def select_counter(
     """Return the counter whose events are selected, if any, and the only region to read."""
     if sink is not None:
         if line is not None or region is None:
-            raise InputError(f"sink={sink[:64]!r} needs its region, and excludes line")
+            raise InputError(
+                f"sink={sink[:64]!r} needs its region (--region), and excludes line (--line)"
+            )
         return compute_counter(sink), region
     if line is None:
         return None, region
     direction, *others = select_directions(topology, line, region)
     if others:
-        raise InputError(f"line={line!r} has two directions; also pass the source region")
+        raise InputError(f"line={line!r} has two directions; also pass the source region (--from)")
     return direction, get_direction_names(topology, direction)[1]
 
 

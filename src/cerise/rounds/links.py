@@ -114,7 +114,8 @@ class AggregatorLinks:
             reason = "; ".join(dict.fromkeys(reasons.values()))
             raise UnavailableError(
                 f"the round log did not answer within timeout_seconds={timeout_seconds:g} "
-                f"({reason or self._links[0].last_error}); check `cerise cluster status`"
+                f"({reason or self._links[0].last_error}); see `cerise node status NODE` on the "
+                "aggregators"
             ) from None
 
     async def submit_command(

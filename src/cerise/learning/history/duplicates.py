@@ -7,7 +7,7 @@ site's readings decide what happens to another.
 import hashlib
 import sqlite3
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -58,7 +58,12 @@ class Copy(NamedTuple):
     other_name: str
     period_start: int
 
-    def create_error(self, correction: str) -> InputError:
+    def create_error(self, correction: str, new_names: Collection[str] = ()) -> InputError:
+        """`correction` needs a stored `other_name`, which those of `new_names` will not be."""
+        if self.other_name in new_names:
+            correction = (
+                "import only one of them, with --series or a mapping that ignores the other"
+            )
         return InputError(
             f"series {self.name!r} {self.relation} {self.other_name!r} in the period from "
             f"{format_time(self.period_start)}, so they would spend two privacy budgets; if it is "
@@ -98,11 +103,11 @@ class DuplicateDetector:
         changed_periods[chunk.name] = is_changed | changed_periods.get(chunk.name, False)
         self._connection.execute(statement, (*key, fingerprints.tobytes()))
 
-    def check_duplicates(self, get_id: Callable[[str], str]) -> None:
+    def check_duplicates(self, get_id: Callable[[str], str], new_names: Collection[str]) -> None:
         """Raise InputError if `record_chunk` has made a series a copy of one with another ID."""
         for copy in self._find_new_copies():
             if get_id(copy.name) != get_id(copy.other_name):
-                raise copy.create_error(f"import it with --name {copy.other_name!r}")
+                raise copy.create_error(f"import it with --name {copy.other_name!r}", new_names)
 
     def list_stored_copies(self, get_id: Callable[[str], str | None]) -> list[Copy]:
         """Return the first period of each pair of copies with different IDs. None omits a name."""

@@ -120,6 +120,7 @@ def import_files(
         transaction.save_sources(
             {key: each for key, each in catalog.sources.items() if each != stored_sources.get(key)}
         )
+        new_names = {result.name for result in results} - catalog.role_by_name.keys()
         register_imported_series(
             store,
             transaction,
@@ -128,9 +129,10 @@ def import_files(
             is_new=is_new,
             allow_duplicates=allow_duplicates,
             declared_ids=declared_ids,
+            new_names=new_names,
         )
         if not allow_duplicates:
-            transaction.check_duplicates()
+            transaction.check_duplicates(new_names)
     return ImportReport(results, list(dict.fromkeys(skipped_names)), [*catalog.changed.values()])
 
 

@@ -68,11 +68,13 @@ def register_imported_series(
     is_new: bool,
     allow_duplicates: bool,
     declared_ids: Mapping[str, str],
+    new_names: Collection[str],
 ) -> None:
     """Register those imported loads that are certainly new, or whose ID has a budget.
 
     `identifier_by_name` has each load's ID in its file, or "". Only `register` and `is_new`
     register a load without one, unless a mapping has it in `declared_ids`. No ID changes.
+    `new_names` were not stored before the import.
     """
     registry = transaction.registry
     ids = {
@@ -94,7 +96,7 @@ def register_imported_series(
         undeclared_names = () if register else new_ids.keys() - declared_ids
         doubtful_names = {*doubts, *undeclared_names}
     if not allow_duplicates:
-        _refuse_copies(transaction, _omit_names(new_ids, doubtful_names))
+        _refuse_copies(transaction, _omit_names(new_ids, doubtful_names), new_names)
     registry.register_series(_omit_names(ids, doubtful_names), first_rounds, is_new)
 
 
@@ -171,9 +173,12 @@ def _normalize_id(privacy_id: str) -> str:
     return " ".join(re.findall(r"[^\W_]+", privacy_id.casefold()))
 
 
-def _refuse_copies(transaction: Transaction, id_by_name: Mapping[str, str]) -> None:
+def _refuse_copies(
+    transaction: Transaction, id_by_name: Mapping[str, str], new_names: Collection[str] = ()
+) -> None:
     for copy in list_copies(transaction, id_by_name) if id_by_name else ():
         if copy.name not in id_by_name:
             copy = copy._replace(name=copy.other_name, other_name=copy.name)
         if copy.name in id_by_name:
-            raise copy.create_error(f"run `cerise data rename {copy.other_name!r} {copy.name!r}`")
+            correction = f"run `cerise data rename {copy.other_name!r} {copy.name!r}`"
+            raise copy.create_error(correction, new_names)

@@ -109,9 +109,11 @@ class Transaction:
                 results.append(_append_one(self._connection, self.detector, series, replace_values))
         return results
 
-    def check_duplicates(self) -> None:
+    def check_duplicates(self, new_names: Collection[str] = ()) -> None:
         """Raise InputError if `append_series` has stored a copy of a load with another ID."""
-        self.detector.check_duplicates(lambda name: self.registry.get_privacy_id(name) or name)
+        self.detector.check_duplicates(
+            lambda name: self.registry.get_privacy_id(name) or name, new_names
+        )
 
     def get_trained_by(self) -> str | None:
         """Return the ID of the operator that has trained on the store, if one has."""
