@@ -1,9 +1,11 @@
 """A member whose disk holds only one store deletes its own, once a majority has whole ones."""
 
 import errno
+from unittest import mock
 
 import pytest
 
+from cerise.raft.member import download, snapshot_manager
 from tests.raft.ledger import Ledger
 from tests.raft.scenario import Scenario
 
@@ -71,6 +73,27 @@ def test_follower_rejoins_on_a_disk_that_holds_one_store(store_count):
 
     assert follower.raft.applied_index >= applied_index
     scenario.check_progress()
+
+
+def test_newer_offer_does_not_restart_the_download_of_a_file(monkeypatch):
+    """Case `slow_link_restarts_snapshot_download`."""
+    monkeypatch.setattr(snapshot_manager, "_MAX_SAVE_DELAY_SECONDS", 0.1)
+    scenario = create_scenario()
+    leader, follower, _ = scenario.list_nodes_leader_first()
+    leader.application.store_name = "large"
+    leader.files["large"] = scenario.simulation.random.randbytes(16 * STORE_BYTES)
+    scenario.network.isolate([follower.name])
+    scenario.run_for(3.0)
+    monkeypatch.setattr(download, "_MAX_REQUESTED_CHUNK_COUNT", 1)
+    follower.disk.write_file = write_file = mock.Mock(wraps=follower.disk.write_file)
+
+    scenario.network.heal()
+    scenario.run_until(lambda: follower.raft.get_status().installed_snapshot_count)
+
+    writes = [call.args[:2] for call in write_file.call_args_list]
+    assert sum("manifest-" in name for name, _ in writes) > 1
+    assert writes.count(("raft-download-large", 0)) == 1
+    assert follower.files["large"] == leader.files["large"]
 
 
 @pytest.mark.parametrize("fault", ["down", "incomplete", "no_gain"])

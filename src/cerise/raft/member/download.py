@@ -52,6 +52,12 @@ class _Chunk:
     is_repeated: bool = False
 
 
+class _PartialFile(NamedTuple):
+    file: FileInfo
+    chunk_count: int
+    checksum: int
+
+
 class SpaceShortage(NamedTuple):
     """The last write for which the disk had no space."""
 
@@ -76,6 +82,8 @@ class Download:
         self._effects = effects
         # Complete downloads survive a newer offer, which usually names most of them again.
         self.complete_files: set[FileInfo] = set()
+        # So does the written part of one file, which can take longer than an offer lasts.
+        self._partial_file: _PartialFile | None = None
         self._mismatched_file: FileInfo | None = None
         self._is_writing = self._has_failed = False
         self._next_chunk_index = 0
@@ -224,7 +232,11 @@ class Download:
     def _finish_write(self, first: _Chunk, count: int, size: int, chunk_checksums: bytes) -> None:
         file, self._checksum = first.file, zlib.crc32(chunk_checksums, self._checksum)
         self._unwritten_bytes -= size
-        if first.index + count < file.chunk_count:
+        is_partial = first.index + count < file.chunk_count
+        if self.metadata is not None and not self._awaits_combination:
+            part = _PartialFile(file, first.index + count, self._checksum)
+            self._partial_file = part if is_partial else None
+        if is_partial:
             return
         checksum, self._checksum = self._checksum, 0
         if checksum != file.checksum:
@@ -234,17 +246,30 @@ class Download:
             self._mismatched_file = self._mismatched_file or file
             self._is_source_corrupt = True
         elif file == self.offer.metadata_file:
-            plan = partial(self._store.plan_download, file, self.complete_files, self.offer.epoch)
+            plan = partial(
+                self._store.plan_download, file, self._list_downloads(), self.offer.epoch
+            )
             self._run_job(plan, self._start_files)
         else:
             self.complete_files.add(file)
             if self._awaits_combination and self.metadata is not None:
-                plan = partial(self._store.plan_combination, self.metadata, self.complete_files)
+                plan = partial(self._store.plan_combination, self.metadata, self._list_downloads())
                 self._run_job(plan, self._start_files)
+
+    def _list_downloads(self) -> set[FileInfo]:
+        return self.complete_files | ({self._partial_file.file} if self._partial_file else set())
 
     def _start_files(self, plan: DownloadPlan) -> None:
         self.metadata, self.complete_files, self._missing_files, self._awaits_combination = plan
+        if (part := self._partial_file) and part.file in self.complete_files:
+            self.complete_files.remove(part.file)
+            if not self._awaits_combination:
+                self._missing_files.appendleft(part.file)
+                self._next_chunk_index, self._checksum = part.chunk_count, part.checksum
+        else:
+            self._partial_file = None
         self._unwritten_bytes = sum(file.size for file in self._missing_files)
+        self._unwritten_bytes -= self._next_chunk_index * CHUNK_BYTES
 
     def _record_shortage(self) -> None:
         if self.metadata is not None and not self._awaits_combination:
@@ -257,7 +282,8 @@ class Download:
                 callback(get_result())
             except (OSError, StorageError) as error:
                 _logger.warning("cannot store a snapshot chunk", reason=str(error))
-                self._has_failed = True
+                # The next plan deletes the partial file, which may have filled the disk.
+                self._has_failed, self._partial_file = True, None
                 if isinstance(error, OSError) and is_disk_full_error(error):
                     self._record_shortage()
 
