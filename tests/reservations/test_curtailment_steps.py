@@ -16,6 +16,7 @@ from cerise.reservations.leader import curtailment, curtailment_scheduler
 from cerise.reservations.leader.background_scans import BackgroundScans
 from cerise.reservations.node import victim_counts
 from cerise.reservations.records import KEY_DTYPE
+from cerise.reservations.state.checkpoints import CHECKPOINT_KIND
 from cerise.reservations.store import load_bounds, row_files, shift_store, view
 from cerise.reservations.store.sealed_file import SealedFile
 from cerise.reservations.table.scanning import Selection
@@ -51,6 +52,7 @@ def _use_small_pages(monkeypatch):
     }.items():
         monkeypatch.setattr(curtailment, name, value)
     monkeypatch.setattr(curtailment_scheduler, "_MIN_COMMAND_COUNT", 1)
+    monkeypatch.setattr(curtailment_scheduler, "_CHECKPOINT_VICTIM_COUNT", 1)
 
 
 @pytest.fixture
@@ -81,6 +83,8 @@ class TickedLeader:
         if (command := self._scans.take_command(self._seconds)) is None:
             return []
         self.region.commit(commands=[command])
+        if command.kind == CHECKPOINT_KIND:
+            return []
         return np.frombuffer(command.keys, KEY_DTYPE)["id_low"].tolist()
 
 
@@ -490,17 +494,14 @@ def test_running_shifts_of_a_mixed_load_are_revoked_after_a_few_pages(
     assert sum(read_counts) <= 20 * PAGE_ROW_COUNT
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="a new leader reads the revoked shifts again"
-)
-def test_new_leader_continues_a_curtailment_after_a_few_pages(read_counts):
+@pytest.mark.parametrize("limit_kw", [0, 50])
+@pytest.mark.parametrize("revoked_count", [200, 320])
+def test_new_leader_continues_a_curtailment_after_a_few_pages(read_counts, limit_kw, revoked_count):
     grid = ScriptedGrid()
     _, central, south = grid.regions
     book_shifts(grid, central, south, 400)
-    set_limit(central, 50)
-    leader, selected_ids = TickedLeader(central), []
-    while len(selected_ids) < 200:
-        selected_ids += leader.run_tick()
+    set_limit(central, limit_kw)
+    revoke_shifts(leader := TickedLeader(central), revoked_count)
     central.take_snapshot()
     leader.restart()
     read_counts.clear()
@@ -508,8 +509,48 @@ def test_new_leader_continues_a_curtailment_after_a_few_pages(read_counts):
     while not leader.run_tick():
         pass
 
+    assert sum(read_counts) <= 15 * PAGE_ROW_COUNT
+
+
+def revoke_shifts(leader, count):
+    selected_ids = []
+    while len(selected_ids) < count:
+        selected_ids += leader.run_tick()
+    return selected_ids
+
+
+def test_new_leader_ignores_the_checkpoint_of_an_earlier_equal_limit():
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    book_shifts(grid, central, south, 400)
+    set_limit(central, 50)
+    revoke_shifts(leader := TickedLeader(central), 300)
+    set_limit(central, 1000)
+    newest = grid.book_shift(central, south, 1)
+    set_limit(central, 50)
+    leader.restart()
+
+    assert revoke_shifts(leader, 1)[0] == get_id(newest)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="only a window with long shifts is proven early"
+)
+def test_short_running_shifts_are_revoked_after_a_few_pages(read_counts):
+    grid = ScriptedGrid(limit_kw=10_000)
+    _, central, south = grid.regions
+    for _ in range(40):
+        book_shifts(grid, central, south, 9, interval_count=3)
+        (short,) = book_shifts(grid, central, south, 1)
+    set_limit(central, 100)
+    leader, row_counts = TickedLeader(central), {}
+    read_counts.clear()
+
+    while get_id(short) not in row_counts:
+        row_counts |= dict.fromkeys(leader.run_tick(), sum(read_counts))
+
     with check_required_behavior():
-        assert sum(read_counts) <= 15 * PAGE_ROW_COUNT
+        assert row_counts[get_id(short)] <= 20 * PAGE_ROW_COUNT
 
 
 def test_participant_counts_an_accepted_replacement_and_its_shift_once():

@@ -8,7 +8,12 @@ import pytest
 from cerise.protocol.control import AcknowledgeSite, AttestStopped, ListLines, SetLimit
 from cerise.protocol.records import RESPONSE_DTYPE
 from cerise.protocol.replica_wire import FrameKind
-from cerise.reservations.leader import background_scans, revocations
+from cerise.reservations.leader import (
+    background_scans,
+    curtailment,
+    curtailment_scheduler,
+    revocations,
+)
 from cerise.reservations.node import stopped_loads
 from cerise.reservations.node.control_service import handle_call
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
@@ -101,6 +106,30 @@ def test_new_leader_sends_the_latest_revocation_first(grid, monkeypatch, shift_c
     assert id_lists[0] == id_lists[-1] == []
     assert len({each for ids in id_lists for each in ids}) == shift_count + 1
     assert sum(map(len, id_lists)) == shift_count + 1
+
+
+def test_successor_continues_a_curtailment_from_the_log(grid, monkeypatch):
+    monkeypatch.setattr(curtailment_scheduler, "_CHECKPOINT_VICTIM_COUNT", 1)
+    monkeypatch.setattr(curtailment_scheduler, "MAX_SCAN_KEY_COUNT", 1)
+    for name in ("_STEP_ROW_COUNT", "_FIRST_SPAN_ROW_COUNT", "_MAX_SPAN_ROW_COUNT"):
+        monkeypatch.setattr(curtailment, name, 16)
+    for _ in range(200):
+        grid.request_shift(CENTRAL, SOUTH, 1)
+        grid.simulation.run_for(0.01)
+    grid.simulation.run_for(1)
+    leader, scan_type = grid.groups[CENTRAL].get_leader(), curtailment.VictimScan
+    change = create_change(SetLimit, limit_kw=0, curtail=True)
+    leader.call_later(0, handle_call, leader.application, change, lambda _result: None)
+    grid.simulation.run_until(lambda: leader.application.machine.get_register("open_count") > 100)
+
+    with patch.object(
+        scan_type, "resume_record", autospec=True, side_effect=scan_type.resume_record
+    ) as resume:
+        leader.crash()
+        grid.simulation.run_for(8)
+
+    assert resume.call_args_list[0].args[1].position > (0, 0)
+    assert grid.get_machine(CENTRAL).get_register("open_count") == 200
 
 
 def test_gateway_that_connects_awaits_no_replay_to_another(grid, monkeypatch):

@@ -5,6 +5,7 @@ and a new scan finds exactly the remaining ones. journal/curtailment-steps.md ha
 """
 
 import contextlib
+import itertools
 from collections.abc import Callable, Generator, Iterator, Sequence
 from dataclasses import replace
 from typing import NamedTuple
@@ -25,6 +26,7 @@ from cerise.reservations.records import (
     join_rows,
     remove_sinks,
 )
+from cerise.reservations.state.checkpoints import ScanRecord, SpanRecord
 from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import Catalog
@@ -122,6 +124,10 @@ class VictimScan:
         # The removed shifts that were not admitted again.
         self._removed_count = 0
         self._pages = self._iterate_victims(self.view.live_rows)
+        # The arguments of the last pass, and its current band and span.
+        self._spans: list[_Span] = []
+        self._undecided_victims = _NO_VICTIMS
+        self.position = (0, 0)
         # Until this ends, the victims are proven ones. Later steps return again those that remain.
         self.is_planning = True
         self._proven_pages: Iterator[Records] | None = None
@@ -135,6 +141,8 @@ class VictimScan:
                     excess_kw.copy(),
                 )
         self._is_proof_turn = self._has_proven_victims = self._needs_new_view = False
+        # Whether the last pass omits the shifts that its view shows as revoked.
+        self._omits_revoked = False
         # The undecided candidates, once `_pairs` is loaded.
         self._pending: Records | None = None
         self._row_budget = 0
@@ -156,6 +164,57 @@ class VictimScan:
             self.view = self._store.create_view(self.view.selection)
             self._search_index, self._is_original_view = self._store.file_set.search_index, False
         return self._run_step
+
+    def create_record(self) -> ScanRecord:
+        """Return what continues the last pass at `position`."""
+
+        def encode_intervals(intervals: _Intervals) -> bytes:
+            return (intervals - self._first_interval).astype("<u2").tobytes()
+
+        spans = [
+            SpanRecord(
+                span.selection.min_id_time_ms,
+                span.selection.max_id_time_ms,
+                span.selection.after_timestamp,
+                encode_intervals(span.intervals),
+                encode_intervals(span.excluded_intervals),
+                span.min_rank,
+            )
+            for span in self._spans
+        ]
+        arrays = self._cutoff_ranks, self._spared_keys, self._undecided_victims
+        cutoff_ranks, spared_keys, undecided_victims = (each.tobytes() for each in arrays)
+        intervals = encode_intervals(self._intervals)
+        parts = intervals, cutoff_ranks, spared_keys, undecided_victims
+        return ScanRecord(self._timestamp, *parts, spans, self.position)
+
+    def resume_record(self, record: ScanRecord, first_interval: int) -> None:
+        """Before the first step: continue an earlier scan of the counter, as of its creation."""
+
+        def decode_intervals(data: bytes) -> _Intervals:
+            return np.frombuffer(data, "<u2").astype(np.int64) + first_interval
+
+        self._first_interval, self._timestamp = first_interval, record.timestamp
+        self._intervals = decode_intervals(record.intervals)
+        self._cutoff_ranks = np.frombuffer(record.cutoff_ranks, np.uint64).copy()
+        self._spared_keys = np.frombuffer(record.spared_keys, self._spared_keys.dtype)
+        self._undecided_victims = np.frombuffer(record.undecided_victims, VICTIM_DTYPE).copy()
+        self._spans = [
+            _Span(
+                self.view.selection._replace(
+                    min_id_time_ms=span.min_id_time_ms,
+                    max_id_time_ms=span.max_id_time_ms,
+                    after_timestamp=span.after_timestamp,
+                ),
+                decode_intervals(span.intervals),
+                decode_intervals(span.excluded_intervals),
+                span.min_rank,
+            )
+            for span in record.spans
+        ]
+        self.is_planning, self._proven_pages, self._is_original_view = False, None, False
+        self._omits_revoked, self.position = True, record.position
+        self._pages = self._iterate_bands(is_resumed=True)
 
     def close(self) -> None:
         """Free an unfinished scan, which its generator refers to. A running step completes."""
@@ -205,14 +264,33 @@ class VictimScan:
             self.is_count_exact = len(intervals) == len(self._intervals)
         self.is_planning, self._proven_pages = False, None
         if self._has_proven_victims:
-            # The last pass omits the shifts that a new view shows as revoked.
-            self._needs_new_view, self._row_budget = True, 0
+            self._omits_revoked, self._needs_new_view, self._row_budget = True, True, 0
             yield _NO_VICTIMS
-        for band, band_intervals in enumerate(np.split(self._intervals, self._band_starts[1:])):
-            if len(band_intervals) > 0:
-                yield self._select_victims(select_overlapping_shifts(pending, band_intervals), band)
-                for span in spans:
-                    yield from self._read_span_victims(span, band_intervals, band)
+        self._spans, self._undecided_victims = spans, self._select_victims(pending)
+        yield from self._iterate_bands(is_resumed=False)
+
+    def _iterate_bands(self, *, is_resumed: bool) -> Iterator[Records]:
+        """Run the last pass from `position` on."""
+        undecided, bands = self._undecided_victims, np.split(self._intervals, self._band_starts[1:])
+        for band, index in itertools.product(range(len(bands)), range(len(self._spans))):
+            if (band, index) >= self.position and len(bands[band]) > 0:
+                if index == 0:
+                    shifts = select_overlapping_shifts(undecided, bands[band])
+                    shifts = shifts.compress(self._find_bands(shifts) == band)
+                    yield from self._read_unrevoked(shifts) if is_resumed else [shifts]
+                self.position = band, index
+                yield from self._read_span_victims(self._spans[index], bands[band], band)
+
+    def _read_unrevoked(self, victims: Records) -> Iterator[Records]:
+        """Yield those of `victims` that are still candidates."""
+        if len(victims) > 0:
+            keys, times_ms = np.sort(_encode_keys(victims)), victims["id_high"] >> 16
+            selection = self.view.selection._replace(
+                min_id_time_ms=int(times_ms.min()), max_id_time_ms=int(times_ms.max()) + 1
+            )
+            span = _Span(selection, self._intervals)
+            for shifts in self._read_candidates(span, self._intervals, is_current=True):
+                yield shifts.compress(_find_keys(keys, shifts) >= 0)
 
     def _read_span_victims(
         self, span: _Span, intervals: _Intervals, band: int
@@ -220,7 +298,8 @@ class VictimScan:
         """Yield them from the newest, so that capacity freed meanwhile spares the oldest."""
         pages = []
         for shifts in self._read_candidates(span, intervals):
-            if len(victims := self._select_victims(shifts, band)) > 0:
+            victims = self._select_victims(shifts.compress(self._find_bands(shifts) == band))
+            if len(victims) > 0:
                 pages.append(victims)
             yield _NO_VICTIMS
         yield from self._split_victims(join_records(pages, VICTIM_DTYPE))
@@ -291,9 +370,9 @@ class VictimScan:
             self._has_proven_victims |= len(victims) > 0
             yield from self._split_victims(victims)
 
-    def _select_victims(self, shifts: Records, band: int) -> Records:
+    def _select_victims(self, shifts: Records) -> Records:
         is_marked = mark_ranks_from_cutoff(shifts, self._first_interval, self._cutoff_ranks)
-        shifts = shifts.compress(is_marked & (self._find_bands(shifts) == band))
+        shifts = shifts.compress(is_marked)
         return shifts.compress(_find_keys(self._spared_keys, shifts) < 0)
 
     def _remove_newest(
@@ -388,8 +467,13 @@ class VictimScan:
         )
         return span._replace(selection=selection, min_rank=min_rank)
 
-    def _read_candidates(self, span: _Span, intervals: _Intervals) -> Iterator[Records]:
-        """Yield the decided candidates that also use one of `intervals`, by page in key order."""
+    def _read_candidates(
+        self, span: _Span, intervals: _Intervals, *, is_current: bool = False
+    ) -> Iterator[Records]:
+        """Yield the decided candidates that also use one of `intervals`, by page in key order.
+
+        With `is_current`, yield all that the view has, whatever they were at the scan's creation.
+        """
         selection = _select_intervals(_select_intervals(span.selection, span.intervals), intervals)
         key: Key | None = MIN_KEY
         while key is not None:
@@ -398,8 +482,8 @@ class VictimScan:
                 for rows, key in replace(view, selection=selection).iterate_ranges(key):  # noqa: B020
                     min_row_count = _STEP_ROW_COUNT // 2 if key else _MIN_PAGE_ROW_COUNT
                     self._row_budget -= max(len(rows), min_row_count)
-                    is_candidate = self._mark_decided_candidates(rows)
-                    if self._has_proven_victims and not self.is_planning:
+                    is_candidate = self._mark_decided_candidates(rows) | is_current
+                    if self._omits_revoked:
                         is_candidate &= _mark_candidates(rows)
                     # A victim has a third of a row's bytes, so every copy follows the conversion.
                     shifts = self._convert_to_victims(rows)

@@ -3,12 +3,13 @@
 import math
 import weakref
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
 
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.protocol.codes import Kind
 from cerise.protocol.control import LimitSetting, LineChange
 from cerise.protocol.records import Records, copy_prefixes, view_bytes
@@ -17,11 +18,14 @@ from cerise.reservations.leader.curtailment import VictimScan, read_retained_kw
 from cerise.reservations.leader.stages.commands import MAX_SCAN_KEY_COUNT
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.batch import LeaderCommand
+from cerise.reservations.state.checkpoints import Checkpoint, create_checkpoint_commands
 from cerise.reservations.state.state_machine import StateMachine
 
 RESCAN_SECONDS = 0.1
 # A scan continues while it has fewer commands than this, which last for half a second.
 _MIN_COMMAND_COUNT = 50
+# A checkpoint follows this many victims, once the scan has left the span of the last one.
+_CHECKPOINT_VICTIM_COUNT = 2**15
 # Reading the load of every sink at once would occupy the leader.
 _SINK_COUNT_PER_TICK = 32
 _ROTATING_SINK_COUNT = 8
@@ -47,11 +51,16 @@ class _Curtailment:
         self._machine, self._counter = machine, counter
         self._first_interval, self._is_exceeded = machine.lines.current_interval, excess_kw > 0
         self._thresholds_kw = read_retained_kw(machine, counter) - excess_kw
-        # The victims of a limit of 0 are known at once, so the next scan takes any later limit.
-        offsets = np.flatnonzero(self._is_exceeded & (self._thresholds_kw > 0))
-        if len(offsets) > 0 and self._is_exceeded[: offsets[0]].any():
-            excess_kw[offsets[0] :] = 0
-        self.scan = VictimScan(machine, counter, excess_kw, is_by_start=True)
+        self._epoch = machine.streams.get_own_epoch()
+        checkpoint = machine.checkpoints.take_checkpoint(counter)
+        if checkpoint is None or not self._resume_checkpoint(checkpoint, excess_kw):
+            # The victims of a limit of 0 are known at once, so the next scan takes any later limit.
+            offsets = np.flatnonzero(self._is_exceeded & (self._thresholds_kw > 0))
+            if len(offsets) > 0 and self._is_exceeded[: offsets[0]].any():
+                excess_kw[offsets[0] :] = 0
+            self.scan = VictimScan(machine, counter, excess_kw, is_by_start=True)
+        self._writes_checkpoints = applies_version_7_rules(machine.entry_version)
+        self._saved_position, self._unsaved_count = self.scan.position, 0
         weakref.finalize(self, self.scan.close)
         self.commands: deque[LeaderCommand] = deque()
         self.has_read_all = self.was_drained = self.has_victims = False
@@ -63,6 +72,38 @@ class _Curtailment:
     @property
     def needs_victims(self) -> bool:
         return len(self.commands) < _MIN_COMMAND_COUNT
+
+    def create_step(self) -> Callable[[], list[LeaderCommand]]:
+        """Return a background job that finds the next commands."""
+        find_victims = self.scan.create_step(needs_victims=self.needs_victims)
+
+        def find_commands() -> list[LeaderCommand]:
+            victims, scan = find_victims(), self.scan
+            self._unsaved_count += len(victims)
+            commands = _create_curtail_commands(victims)
+            is_due = self._writes_checkpoints and self._unsaved_count >= _CHECKPOINT_VICTIM_COUNT
+            if is_due and scan.position != self._saved_position and not scan.is_finished:
+                self._saved_position, self._unsaved_count = scan.position, 0
+                limits = self._is_exceeded.tobytes(), self._thresholds_kw.tobytes()
+                record = scan.create_record()
+                checkpoint = Checkpoint(self._epoch, self._first_interval, *limits, record)
+                commands += create_checkpoint_commands(self._counter, checkpoint)
+            return commands
+
+        return find_commands
+
+    def _resume_checkpoint(self, checkpoint: Checkpoint, excess_kw: NDArray[np.int64]) -> bool:
+        """Return False if an earlier leader would not have continued that scan either."""
+        limits = self._first_interval, self._is_exceeded, self._thresholds_kw
+        self._first_interval = checkpoint.first_interval
+        self._is_exceeded = np.frombuffer(checkpoint.is_exceeded, np.bool_)
+        self._thresholds_kw = np.frombuffer(checkpoint.thresholds_kw, np.int64)
+        if checkpoint.epoch != self._epoch or self.is_outdated(excess_kw):
+            self._first_interval, self._is_exceeded, self._thresholds_kw = limits
+            return False
+        self.scan = VictimScan(self._machine, self._counter, excess_kw, is_by_start=True)
+        self.scan.resume_record(checkpoint.scan, checkpoint.first_interval)
+        return True
 
     def is_outdated(self, excess_kw: NDArray[np.int64]) -> bool:
         """Return whether a limit has changed that matters, or another interval is exceeded."""
@@ -248,7 +289,7 @@ class CurtailmentScheduler:
             return
         curtailment = self._curtailments[counter]
         self._scan_order[counter] = self._scan_order.pop(counter, None)
-        find_victims = curtailment.scan.create_step(needs_victims=curtailment.needs_victims)
+        find_commands = curtailment.create_step()
         was_planning = curtailment.scan.is_planning
 
         def finish_step(commands: list[LeaderCommand]) -> None:
@@ -268,4 +309,4 @@ class CurtailmentScheduler:
                 self._scan_order.pop(counter, None)
 
         self._is_scanning = True
-        self._host.run_job("leader", lambda: _create_curtail_commands(find_victims()), finish_step)
+        self._host.run_job("leader", find_commands, finish_step)

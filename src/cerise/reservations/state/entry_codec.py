@@ -9,7 +9,7 @@ import numpy as np
 from cerise.config.version_rules import has_fixed_entry_header
 from cerise.errors import CeriseError
 from cerise.native.buffers import copy_to_array
-from cerise.protocol.codes import NO_REGION, Kind
+from cerise.protocol.codes import NO_REGION
 from cerise.protocol.control import LineChange
 from cerise.raft.core.messages import MAX_ENTRY_BYTES
 from cerise.raft.storage.force_recovery import CommitRecord
@@ -37,6 +37,7 @@ from cerise.reservations.state.batch import (
     Resumption,
     encode_message,
 )
+from cerise.reservations.state.checkpoints import ENCODED_KINDS
 from cerise.reservations.state.refused_limits import Refusal
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.packing import Bytes
@@ -137,7 +138,7 @@ def encode_batch(batch: Batch) -> bytes:
     header["responsive_peers"][0, : len(batch.responsive_peers)] = list(batch.responsive_peers)
     # Commands keep their order, so either all of them are rare content or none is.
     is_rare = any(
-        x.epochs is not None or x.page_key is not None or x.kind == Kind.CORRECT_USAGE
+        x.epochs is not None or x.page_key is not None or x.kind in ENCODED_KINDS
         for x in batch.commands
     )
     _write_sections(entry, batch, () if is_rare else batch.commands)

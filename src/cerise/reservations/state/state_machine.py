@@ -82,6 +82,7 @@ from cerise.reservations.state.batch import (
     Configuration,
     LeaderCommand,
 )
+from cerise.reservations.state.checkpoints import CHECKPOINT_KIND, Checkpoints
 from cerise.reservations.state.entry_codec import create_chunk_record
 from cerise.reservations.state.hints import load_hints
 from cerise.reservations.state.line_replication import LineReplication
@@ -161,6 +162,7 @@ class StateMachine:
         # By peer, the latest command of a resend, from which a new leader continues. Snapshots
         # omit it, because repeating a part of a resend costs only time.
         self.last_resends: dict[int, LeaderCommand] = {}
+        self.checkpoints = Checkpoints()
         self.usage_counts = UsageCounts()
         self.lines = OwnedLines(region, self.streams.get_own_epoch, self.register_array)
         self.line_replication = LineReplication(region, self.lines, self.send_messages)
@@ -448,6 +450,7 @@ class StateMachine:
             self.lines.convert_old_refusal(change, excess, timestamp)
         for change in batch.invalid_changes:
             self.lines.add_refusal(change, INVALID_EXCESS, timestamp)
+        self.checkpoints.apply_changes(batch.changes, self.lines.records)
         results = [self.lines.apply_change(change, timestamp) for change in batch.changes]
         if batch.changes:
             self._add_sinks()
@@ -535,6 +538,8 @@ class StateMachine:
         elif command.kind == Kind.PAIR_SHIFTS:
             keys = copy_to_array(command.keys).view(KEY_DTYPE)
             pair_replacements(self.arrays, keys, command.region)
+        elif command.kind == CHECKPOINT_KIND:
+            self.checkpoints.apply_command(command)
         elif command.kind == Kind.CORRECT_USAGE:
             apply_correction(self, command.keys, self._operation_count)
         else:

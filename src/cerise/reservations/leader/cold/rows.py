@@ -20,6 +20,7 @@ from cerise.reservations.leader.cold.prefetch import Prefetcher, prefetch_rows
 from cerise.reservations.leader.cold.reader import RowReader, create_sparse_grid
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import LeaderCommand
+from cerise.reservations.state.checkpoints import ENCODED_KINDS
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.shift_store import compute_warm_timestamp
@@ -155,7 +156,7 @@ class ColdRows:
         self._reader.set_files(FileSet())
 
     def _attach_rows(self, command: LeaderCommand) -> bool:
-        if command.kind in (Kind.RESEND_TOTALS, Kind.FINISH_RESEND, Kind.CORRECT_USAGE):
+        if command.kind in (Kind.RESEND_TOTALS, Kind.FINISH_RESEND, *ENCODED_KINDS):
             return True
         machine, keys = self._machine, copy_to_array(command.keys).view(KEY_DTYPE)
         source = machine.region if command.kind == Kind.RESEND_AS_SOURCE else command.region
