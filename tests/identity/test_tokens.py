@@ -172,6 +172,24 @@ def test_revocations_are_bounded_for_each_operator_and_outlast_a_wrong_clock(
     assert [entry.token_id for entry in load_revocations(tmp_path)] == ["a", "b", "c"]
 
 
+def test_repeated_revocations_of_a_site_leave_room_for_others(
+    stopped_cluster, tmp_path, monkeypatch
+):
+    """Case `repeated_site_revocation_fills_table`."""
+    monkeypatch.setattr(revocations, "MAX_REVOCATION_COUNT_PER_OPERATOR", 3)
+    alliance, key = stopped_cluster.alliance, load_operator_key(stopped_cluster, 0)
+
+    def merge_entry(token_id, expiry_seconds=2**36):
+        entry = sign_revocation(alliance, key, 0, token_id, expiry_seconds)
+        return merge_revocations(tmp_path, alliance, [entry])
+
+    token_ids = [*(f"site-7-{x}" for x in range(8, 13)), "a", "site-8-20", "site-7-13", "site-7-9"]
+    assert [merge_entry(token_id) for token_id in token_ids] == [0] * 9
+    # Neither of these is implied by a stored entry, or implies one.
+    assert merge_entry("site-9-1") == merge_entry("site-7-14", 2**35) == 1
+    assert {x.token_id for x in load_revocations(tmp_path)} == {"a", "site-7-13", "site-8-20"}
+
+
 def test_commands_issue_inspect_and_revoke(stopped_cluster: LocalCluster, tmp_path: Path) -> None:
     options = ("--cluster", stopped_cluster.path)
     path = tmp_path / "site.token"

@@ -34,6 +34,12 @@ class _OperatorIndex(NamedTuple):
     bucket_digests: dict[int, bytes]
 
 
+def parse_site_revocation(entry: Revocation) -> tuple[int, int] | None:
+    """Return the site's index and its lowest valid generation, or None for one token's entry."""
+    match = _SITE_REVOCATION_ID.fullmatch(entry.token_id)
+    return (int(match[1]), int(match[2])) if match else None
+
+
 def group_revocations(entries: Iterable[Revocation]) -> dict[int, tuple[Revocation, ...]]:
     """Return `entries` by operator index, in their order."""
     groups: dict[int, list[Revocation]] = defaultdict(list)
@@ -47,8 +53,8 @@ def _index_group(entries: tuple[Revocation, ...]) -> _OperatorIndex:
     generations: dict[int, int] = {}
     buckets: dict[int, list[Revocation]] = {}
     for entry in entries:
-        if match := _SITE_REVOCATION_ID.fullmatch(entry.token_id):
-            generations[int(match[1])] = max(int(match[2]), generations.get(int(match[1]), 0))
+        if site := parse_site_revocation(entry):
+            generations[site[0]] = max(site[1], generations.get(site[0], 0))
         offset = zlib.crc32(entry.token_id.encode()) % _BUCKETS_PER_OPERATOR
         buckets.setdefault(entry.operator_index * _BUCKETS_PER_OPERATOR + offset, []).append(entry)
     digests = {

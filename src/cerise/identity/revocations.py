@@ -25,7 +25,11 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import AuthorizationError, CeriseError
 from cerise.files import write_file_atomically
 from cerise.identity.manifests import lock_public_files
-from cerise.identity.revocation_index import group_revocations, index_revocations
+from cerise.identity.revocation_index import (
+    group_revocations,
+    index_revocations,
+    parse_site_revocation,
+)
 
 MAX_REVOCATION_COUNT_PER_OPERATOR = 2000
 _SIGNATURE_BYTES = 64
@@ -136,10 +140,32 @@ def _combine_groups(
     ), surplus_count
 
 
+class _ImpliedEntries:
+    """The sites' entries for which another has a generation and an expiry that are no lower."""
+
+    def __init__(self, entries: Iterable[Revocation]) -> None:
+        self.entries: list[Revocation] = []
+        self._latest_by_site: dict[int, tuple[int, Revocation]] = {}
+        for entry in sorted(entries):
+            self.add_entry(entry)
+
+    def add_entry(self, entry: Revocation) -> None:
+        if site := parse_site_revocation(entry):
+            site_index, latest = site[0], (site[1], entry)
+            if site_index in self._latest_by_site:
+                earlier, latest = sorted((self._latest_by_site[site_index], latest))
+                if earlier[1].expiry_seconds <= latest[1].expiry_seconds:
+                    self.entries.append(earlier[1])
+            self._latest_by_site[site_index] = latest
+
+
 def _combine_group(
     alliance: Alliance, stored: Iterable[Revocation], revocations: Iterable[Revocation]
 ) -> tuple[tuple[Revocation, ...], int]:
-    """Combine one operator's entries. The clock may be wrong, so expired ones only make room."""
+    """Combine one operator's entries. The clock may be wrong, so expired ones only make room.
+
+    So does a site's entry that a later one of the site implies.
+    """
     min_expiry_seconds = time.time() - _GRACE_SECONDS
     merged = {entry for entry in stored if not _has_invalid_signature(alliance, entry)}
     expired = sorted(
@@ -147,7 +173,7 @@ def _combine_group(
         key=lambda each: (each.expiry_seconds, each),
         reverse=True,
     )
-    surplus_count = 0
+    surplus_count, implied = 0, _ImpliedEntries(merged)
     for entry in revocations:
         if (
             entry in merged
@@ -155,14 +181,17 @@ def _combine_group(
             or _has_invalid_signature(alliance, entry)
         ):
             continue
-        if len(merged) >= MAX_REVOCATION_COUNT_PER_OPERATOR:
-            if entry.expiry_seconds <= min_expiry_seconds:
-                continue
-            if not expired:
-                surplus_count += 1
-                continue
-            merged.remove(expired.pop())
+        max_count = max(len(merged), MAX_REVOCATION_COUNT_PER_OPERATOR)
+        if len(merged) == max_count and entry.expiry_seconds <= min_expiry_seconds:
+            continue
         merged.add(entry)
+        implied.add_entry(entry)
+        while len(merged) > max_count:
+            if implied.entries or expired:
+                merged.discard((implied.entries or expired).pop())
+            else:
+                merged.remove(entry)
+                surplus_count += 1
     return tuple(sorted(merged)), surplus_count
 
 
