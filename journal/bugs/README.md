@@ -239,6 +239,7 @@ One damaged page or failed read cost a whole file or replica, or a disk read ran
 - [One corrupt page on each of two replicas stopped the region](storage/corrupt-pages-discard-majority.md)
 - [A region stopped if each replica's replay needed another corrupt page](storage/corrupt-pages-stop-every-replay.md)
 - [Different corrupt pages of totals were never repaired](storage/corrupt-totals-never-repaired.md)
+- [Corrupt pages with different shifts were never repaired](storage/overlapping-corrupt-pages.md)
 - [A replica's memory grew while its disk was full](storage/full-disk-grows-memory.md)
 - [A leader that could not write or read its files kept leading](storage/leader-without-storage-keeps-leading.md)
 - [A read error stopped every replay that needed the page](storage/read-error-stops-replay.md)
@@ -656,6 +657,7 @@ Nodes judged a round by different manifests or cluster versions, around an activ
 A node or command trusted its own stored copy before it had heard from the others, or reported a revocation that had reached nobody. See [gateway leases](../gateway-leases.md).
 
 - [The authority's backup lost signing keys](identity/authority-restore-loses-signing-keys.md)
+- [Repeated revocations of a site filled the operator's table](identity/repeated-site-revocation-fills-table.md)
 - [One corrupt revocation blocked all later ones](identity/corrupt-entry-blocks-revocations.md)
 - [A default token outlived its predecessor's revocation](identity/default-token-outlives-revocation.md)
 - [An expired certificate had no `action` in `/status`](identity/expired-certificate-has-no-action.md)

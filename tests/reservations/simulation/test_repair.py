@@ -141,6 +141,64 @@ def test_another_damaged_page_on_each_replica_is_repaired(first_page):
     grid.check_final_state()
 
 
+def corrupt_pages_of_one_window(page_offsets, category="accepted"):
+    """Return a grid whose replicas in north have those corrupt pages, and their files' names."""
+    grid = SimulatedGrid(2, snapshot_interval_seconds=1000)
+    nodes, shifts, names = grid.groups[NORTH].nodes, [], []
+
+    def seal_rows():
+        for replica in (node.application for node in nodes):
+            store, count = replica.machine.store, len(replica.machine.store.file_set.files)
+            replica._snapshotter.start_snapshot(replica.applied_index, 0)
+            grid.simulation.run_until(lambda x=store, y=count: len(x.file_set.files) > y)
+
+    for index in range(1500):
+        shifts.append(grid.request_shift(NORTH, SOUTH, 1, start_interval=START_INTERVAL + 40))
+        if index % 100 == 0:
+            grid.simulation.run_for(0.02)
+    grid.simulation.run_for(1)
+    seal_rows()
+    # The cancellations of shifts as old as these go to an `overlay` file.
+    grid.simulation.run_for(70 * (category == "overlay"))
+    for shift in shifts[::10]:
+        grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(1)
+    if category == "overlay":
+        seal_rows()
+    for node, offsets in zip(nodes, page_offsets, strict=True):
+        replica = node.application
+        file = replica.machine.store.file_set.list_files(category)[-1]
+        for offset in offsets:
+            page_index = int(file.groups[-1]["first_page"]) + offset
+            assert page_index < file.groups[-1]["zone_page"]
+            replica.host.files.flip_bit(file.name, page_index * PAGE_SIZE)
+        replica.host.files.corrupt_names.add(file.name)
+        names.append(file.name)
+    return grid, names
+
+
+@pytest.mark.parametrize("page_offsets", [([0], [1], [2]), ([0, 1], [1, 2], [2, 0])])
+def test_corrupt_pages_are_repaired_if_each_shift_has_an_intact_copy(page_offsets):
+    """Case `disjoint_corrupt_pages_are_never_repaired`."""
+    grid, names = corrupt_pages_of_one_window(page_offsets)
+    nodes = grid.groups[NORTH].nodes
+
+    grid.simulation.run_until(lambda: not any(x in node.files for x in names for node in nodes))
+
+    grid.check_final_state()
+
+
+@pytest.mark.parametrize(
+    ("category", "page_offsets"), [("accepted", ([0, 1], [1, 2], [1])), ("overlay", [[0]] * 3)]
+)
+def test_file_is_kept_while_no_replica_can_read_the_newest_copy_of_a_shift(category, page_offsets):
+    grid, names = corrupt_pages_of_one_window(page_offsets, category)
+
+    grid.simulation.run_for(3)
+
+    assert all(x in node.files for x, node in zip(names, grid.groups[NORTH].nodes, strict=True))
+
+
 @shrink_store()
 def test_idle_replica_repairs_a_file_although_maintenance_follows_every_snapshot():
     grid = SimulatedGrid(0, snapshot_interval_seconds=0.1)
