@@ -240,6 +240,7 @@ One damaged page or failed read cost a whole file or replica, or a disk read ran
 - [A region stopped if each replica's replay needed another corrupt page](storage/corrupt-pages-stop-every-replay.md)
 - [Different corrupt pages of totals were never repaired](storage/corrupt-totals-never-repaired.md)
 - [Corrupt pages with different shifts were never repaired](storage/overlapping-corrupt-pages.md)
+- [A whole snapshot kept a replica's corrupt files](storage/download-keeps-corrupt-files.md)
 - [A replica's memory grew while its disk was full](storage/full-disk-grows-memory.md)
 - [A leader that could not write or read its files kept leading](storage/leader-without-storage-keeps-leading.md)
 - [A read error stopped every replay that needed the page](storage/read-error-stops-replay.md)

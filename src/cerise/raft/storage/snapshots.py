@@ -164,6 +164,8 @@ class SnapshotStore:
         # background, it gets the stored snapshot and the offered one, and returns the latter's
         # state with files of both.
         self.combine_snapshots: Callable[[Snapshot, Snapshot], Snapshot] | None = None
+        # The files that `_select_intact_files` has read since the last installation.
+        self._is_intact_by_file: dict[FileInfo, bool] = {}
 
     def read_metadata(self) -> SnapshotMetadata | None:
         if METADATA_NAME not in self.files.list_names():
@@ -302,14 +304,29 @@ class SnapshotStore:
         """Delete the downloads that `metadata` does not name."""
         kept_files, stored = downloaded_files.intersection(metadata.files), self.read_metadata()
         self.delete_downloads(kept_files)
-        present_files = kept_files.union(self._find_present_files(stored) if stored else ())
+        present_files = self._find_present_files(stored) if stored else set()
+        if stored and len(present_files) < len(stored.files):
+            # What cost this member one file may have corrupted others.
+            present_files = self._select_intact_files(present_files.intersection(metadata.files))
+        present_files |= kept_files
         missing_files = deque(file for file in metadata.files if file not in present_files)
         return DownloadPlan(metadata, kept_files, missing_files)
+
+    def _select_intact_files(self, files: set[FileInfo]) -> set[FileInfo]:
+        for file in files - self._is_intact_by_file.keys():
+            try:
+                self.verify_file(file)
+            except StorageError:
+                self._is_intact_by_file[file] = False
+            else:
+                self._is_intact_by_file[file] = True
+        return set(filter(self._is_intact_by_file.get, files))
 
     def install_download(
         self, metadata: SnapshotMetadata, downloaded_files: set[FileInfo]
     ) -> tuple[StoredSnapshot, Snapshot]:
         """Make a completely downloaded snapshot the stored one."""
+        self._is_intact_by_file.clear()
         for file in metadata.files:
             if file in downloaded_files:
                 self.files.rename_file(_DOWNLOAD_PREFIX + file.name, file.name)
