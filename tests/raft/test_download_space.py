@@ -5,9 +5,13 @@ from unittest import mock
 
 import pytest
 
+from cerise.config.layout import NodeDirectory
 from cerise.raft.member import download, snapshot_manager
+from cerise.raft.storage.directory import MemberDirectory
+from cerise.reservations.node.log_copies import set_log_aside
 from tests.raft.ledger import Ledger
 from tests.raft.scenario import Scenario
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 STORE_BYTES = 1 << 20
 
@@ -43,7 +47,7 @@ def limit_disk(node, disk_bytes):
 
     def write_within_limit(name, offset, data):
         other_bytes = sum(len(each) for key, each in node.files.items() if key != name)
-        if other_bytes + offset + len(data) > disk_bytes:
+        if node.disk.quarantined_bytes + other_bytes + offset + len(data) > disk_bytes:
             raise OSError(errno.ENOSPC, "no space left on device", name)
         write_file(name, offset, data)
 
@@ -73,6 +77,47 @@ def test_follower_rejoins_on_a_disk_that_holds_one_store(store_count):
 
     assert follower.raft.applied_index >= applied_index
     scenario.check_progress()
+
+
+def test_follower_deletes_a_quarantined_store_to_rejoin():
+    scenario = create_scenario()
+    _, follower, _ = scenario.list_nodes_leader_first()
+    follower.crash()
+    follower.files["raft-manifest"] = b""
+    limit_disk(follower, 1.6 * STORE_BYTES)
+
+    follower.start()
+
+    assert follower.disk.quarantined_bytes > STORE_BYTES
+    scenario.check_progress()
+
+
+def test_deletion_of_quarantined_files_keeps_the_quarantined_log(tmp_path):
+    (directory := MemberDirectory(tmp_path)).create()
+    directory.delete_quarantined_files()
+    directory.write_file("store", 0, b"")
+    (segment := directory.log_directory / "segment").touch()
+    directory.quarantine_files()
+    directory.quarantine_paths([segment])
+
+    directory.delete_quarantined_files()
+
+    assert [path.name for path in directory.quarantine_directory.glob("*/*")] == ["segment"]
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="only an administrator deletes it")
+def test_recovery_leaves_no_second_store_on_a_disk(tmp_path):
+    """Without its download, the recovered group has no majority."""
+    directory = NodeDirectory(tmp_path)
+    (member := MemberDirectory(directory.raft_directory)).create()
+    member.write_file("store", 0, bytes(STORE_BYTES))
+    set_log_aside(member, epoch=1)
+    member.create()
+
+    member.delete_quarantined_files()
+
+    with check_required_behavior():
+        assert not list(directory.data_directory.rglob("store"))
 
 
 def test_newer_offer_does_not_restart_the_download_of_a_file(monkeypatch):

@@ -42,6 +42,7 @@ class SimulatedDisk:
         # (index, term) of every entry that has ever been durable here. Faults do not erase it.
         self.synced_entries: set[tuple[int, int]] = set()
         self.is_full = False
+        self.quarantined_bytes = 0
         # File operations that succeed before SimulatedCrash is raised.
         self.remaining_operation_count: int | None = None
         self._records: dict[int, Record] = {}
@@ -116,7 +117,11 @@ class SimulatedDisk:
         self.image.files.pop(name, None)
 
     def quarantine_files(self) -> None:
+        self.quarantined_bytes += sum(map(len, self.image.files.values()))
         self.image.files.clear()
+
+    def delete_quarantined_files(self) -> None:
+        self.quarantined_bytes = 0
 
     def _index_records(self, write: LogWrite) -> None:
         for log_index, record in enumerate(write.records, write.previous_index + 1):

@@ -123,3 +123,6 @@ class FileStore(Protocol):
 
     def quarantine_files(self) -> None:
         """Set every file aside."""
+
+    def delete_quarantined_files(self) -> None:
+        """Delete what `quarantine_files` has set aside."""

@@ -326,13 +326,13 @@ class SnapshotManager:
         )
 
     def _make_room(self, download: Download, shortage: SpaceShortage) -> None:
-        """Delete the stored files that the download replaces, if a majority has whole snapshots.
+        """Delete the stored or quarantined snapshot's files, if a majority has whole snapshots.
 
         A member that has just offered its own keeps it, since another may rely on that offer.
         """
         state, stored = self._state, self._stored
         files = set(stored.metadata.files[1:] if stored else ()) - set(shortage.metadata.files)
-        if sum(x.size for x in files) < shortage.unwritten_bytes:
+        if stored is not None and sum(x.size for x in files) < shortage.unwritten_bytes:
             return
         retry_seconds = state.options.transfer_retry_seconds
         if state.now - self._probe_time >= retry_seconds:
@@ -343,10 +343,13 @@ class SnapshotManager:
         times = self._offer_time_by_slot.values()
         offer_count = sum(state.now - each < 2 * retry_seconds for each in times)
         if offer_count > state.member_count // 2 and not self._is_recent(self._transfer_time):
+            download.discard_plan()
+            if stored is None:
+                self._run_cleanup(self._store.files.delete_quarantined_files)
+                return
             _logger.warning("disk full; deleting the stored snapshot to download the leader's")
             self.is_incomplete = self._has_deleted_store = True
             self._run_cleanup(partial(self._store.delete_files, sorted(x.name for x in files)))
-            download.discard_plan()
 
     def cancel_download(self) -> None:
         self._download = None

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from cerise.errors import InputError
 from cerise.files import read_file_range, sync_directory
-from cerise.paths import is_directory, path_exists
+from cerise.paths import is_directory, list_paths, path_exists
 
 # From <linux/fs.h>.
 _FS_IOC_GETFLAGS = 0x80086601
@@ -96,6 +96,11 @@ class MemberDirectory:
 
     def quarantine_files(self) -> None:
         self.quarantine_paths(sorted(self.files_directory.iterdir()))
+
+    def delete_quarantined_files(self) -> None:
+        """`damaged/` itself stays, since it tells the next start that the log may be short."""
+        for path in list_paths(self.quarantine_directory, f"*-{self.files_directory.name}"):
+            shutil.rmtree(path)
 
 
 def prefer_overwrites(descriptor: int) -> None:
