@@ -88,6 +88,8 @@ def importer(tmp_path):
         ("Strom-Verbrauch;1.01;W-Bau", "Strom-Verbrauch;2.04;W-Bau"),
         ("Consumption;1.01;Hall", "Consumption;1.02;Hall"),
         ("Verbrauch Raum;1,01", "Verbrauch Raum;2,04"),
+        ("Building 2 consumption;1.01", "Building 2 consumption;2.04"),
+        ("Verbrauch;1.01;W Bau", "Verbrauch;2.04;W Bau"),
         ("Total of room;1.01", "Total of room;2.04"),
         ("Total of meter: 4711 kWh", "Total of meter: 4712 kWh"),
         ("Number of meter: 4711", "Number of meter: 4712"),
@@ -190,6 +192,8 @@ def test_title_of_another_period_needs_no_option(importer, first, second):
         ("Number of records: 2880", "Number of records: 2976"),
         ("Summe Wirkarbeit;512,5", "Summe Wirkarbeit;498,1"),
         ("Highest demand this month;1,512 kW", "Highest demand this month;498 kW"),
+        ("Verbrauch;1234.56;kWh gesamt", "Verbrauch;987.12;kWh gesamt"),
+        ("Energy cost;123.45;EUR incl. VAT", "Energy cost;99.10;EUR incl. VAT"),
         ("Anzahl der Messwerte;35040", "Anzahl der Messwerte;35136"),
     ],
 )

@@ -10,4 +10,5 @@ Found by an independent tester (a model) as `decimal_id_merges_meters`, a regres
 - **Still masked.** An ID that has exactly the form of a total, such as `Verbrauch: 1.01` or `Filiale;47.11 kWh`. A later change keeps the number in `Verbrauch;1.01`, where nothing says that it is an amount.
   So a total in that form, without a unit or a thousands separator, asks for `--name`.
   Its first version missed labels of two words (`two_word_label_merges_meters`), and took `06.2026` for an ID (`month_title_refuses_next_export`).
+  The second missed labels with a digit (`numbered_label_merges_meters`), and a unit that text follows (`qualified_unit_refuses_next_export`).
 - **Test.** `tests/history/test_unexplained_tables.py::test_title_of_another_meter_needs_a_name`

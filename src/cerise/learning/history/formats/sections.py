@@ -50,8 +50,10 @@ _IDENTIFIER = (
     rf"|\b(id|no|nr)|number|nummer)(?! of {_ROW_WORD}\b)"
     r"(\W{1,3}(id|no|nr|number|nummer))?\W{1,3}[\w./-]+"
     # Without a unit or a `_TOTAL_WORD`, `Verbrauch;1.01` may name a room.
-    rf"|(^|(?<=; ))(?![^;]*\b({_TOTAL_WORD})\b)[^;\d]{{0,40}}\b({_QUANTITY_WORD}); "
-    rf"(?!{_MONTH_NUMBER}\.{_YEAR}\b|{_YEAR}\.(0[1-9]|1[0-2])\b)\d+[.,]\d+(?=$|; (?!{_UNIT}(;|$)))"
+    rf"|(^|(?<=; ))(?![^;]*\b({_TOTAL_WORD})\b)[^;]{{0,40}}\b({_QUANTITY_WORD}); "
+    rf"(?!{_MONTH_NUMBER}\.{_YEAR}\b|{_YEAR}\.(0[1-9]|1[0-2])\b)\d+[.,]\d+"
+    # Text may follow a unit, unless that is `W`, which also starts names.
+    rf"(?=$|; (?!(?!w ){_UNIT}([; ]|$)))"
 )
 # Only what certainly is a date, time, period or total. Every other number is kept.
 _VARIABLE_PARTS = (
