@@ -159,6 +159,16 @@ def test_health_is_readable_while_calls_await_a_leader(cluster):
         assert client.get_health("north").replicas == [None] * 3
 
 
+def test_call_to_a_region_without_a_leader_names_that_cause(cluster):
+    cluster.start()
+    cluster.kill_node("north-replica-0", "north-replica-1", "north-replica-2")
+
+    result = run_cerise("line", "list", "--cluster", cluster.path, "--timeout", "2s", exit_code=4)
+
+    assert "did not respond within" not in result.stderr
+    assert "leader" in result.stderr
+
+
 def test_stopped_cluster_has_every_node_named_and_no_totals(cluster, page):
     names = [node.name for node in cluster.alliance.nodes]
 

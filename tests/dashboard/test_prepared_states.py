@@ -132,6 +132,7 @@ def test_only_a_curtailment_awaits_acknowledgements(describe_state):
     ("statement", "expected_text", "expected_classes"),
     [
         ("south.replicas[0].commit_ms = 200", "Outage: south is slow", ["warning", "bad"]),
+        ("south.replicas[0].commit_ms = 130", "Outage: the votes of south", ["warning", "bad"]),
         ("south.replicas[0].commit_ms = 80", "decides, but south is slow", ["good", "warning"]),
         (
             "south.replicas[0].commit_ms = 200; refuseShifts(9)",

@@ -121,7 +121,10 @@ def show_status(directory: Path) -> None:
 @role_option
 @format_option
 def restart_cluster(directory: Path, roles: list[Role] | None) -> None:
-    """Restart the running nodes one at a time, without interrupting the service."""
+    """Restart the running nodes one at a time, without interrupting the shifts.
+
+    Training rounds may abort meanwhile, since each operator skips the round in which it starts.
+    """
     cluster = LocalCluster(directory, detached=True)
     restart_nodes(cluster, roles, lambda name: click.echo(f"restarting {name}", err=True))
     print_status(cluster)

@@ -301,8 +301,8 @@ class RegionChannel:
             result = self._call_results.pop(number)
         if result is None:
             raise UnavailableError(
-                f"region {region.name} did not complete the call in time, although its gateway "
-                "responds; it may have no leader, or be overloaded"
+                f"the leader of region {region.name} did not complete the call in time; it may be "
+                "overloaded"
             )
         return result
 
@@ -330,7 +330,7 @@ class RegionChannel:
             link.call_count -= 1
         is_responsive = link.is_open and link.ping_reply_count > ping_reply_count
         if self._call_results[number] is None and not is_responsive:
-            error = _create_timeout_error(link, timeout_seconds)
+            error = _create_silence_error(link)
             self._session.handle_close(link, error, time.monotonic())
             raise self._pool.error.with_traceback(None)
 
@@ -406,8 +406,10 @@ class RegionChannel:
         return link.is_open and not link.call_count
 
 
-def _create_timeout_error(link: Link, timeout_seconds: float) -> UnavailableError:
-    return UnavailableError(f"{link.gateway.name} did not respond within {timeout_seconds:.3g} s")
+def _create_silence_error(link: Link) -> UnavailableError:
+    """A gateway returns a PING only while it has a leader."""
+    name = link.gateway.name
+    return UnavailableError(f"{name} did not respond; its region has no leader, or it is cut off")
 
 
 def _order_gateways(tracker: ManifestTracker, excluded_name: str | None) -> list[Node]:

@@ -1,8 +1,8 @@
 """Plans a site's load from its forecasts, and requests the shifts that the plan needs."""
 
 import math
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import structlog
@@ -74,6 +74,8 @@ class Negotiator:
     requester: ShiftRequester
     optimizer: Optimizer[Solution]
     wait: SolverWait
+    # The regions that the last plan had no price for.
+    _unpriced_regions: set[str] = field(default_factory=set, init=False)
 
     async def negotiate_plan(
         self,
@@ -222,6 +224,7 @@ class Negotiator:
             base_load_kw = sum(
                 self.meter.compute_forecasts(selection.model, origin).values(), base_load_kw
             )
+        self._log_missing_prices(prices)
         if home_region not in prices:
             return create_outlook(step, np.zeros(len(starts)), base_load_kw)
         has_price = ~np.isnan(prices[home_region])
@@ -237,3 +240,20 @@ class Negotiator:
             if self.settings.movable_kw and region in self.view.list_destinations(home_region)
         }
         return create_outlook(step, home_prices, base_load_kw, remote_prices)
+
+    def _log_missing_prices(self, priced_regions: Collection[str]) -> None:
+        """Log each change of the regions whose missing price prevents shifts."""
+        if not self.settings.movable_kw:
+            return
+        home_region = self.bookings.region
+        destinations = () if self.settings.sinks else self.view.list_destinations(home_region)
+        regions = {home_region, *destinations}.difference(priced_regions)
+        if regions and regions != self._unpriced_regions:
+            _logger.warning(
+                "regions_without_price",
+                regions=sorted(regions),
+                reason="a shift needs a price from the last 7 days for both of its regions; "
+                "import them with `cerise data import FILE --region NAME`",
+            )
+        self._unpriced_regions.clear()
+        self._unpriced_regions.update(regions)

@@ -49,7 +49,9 @@ export function getRegionClass(state, earlierStates, regionIndex) {
   const responses = state.region_names.map((_, index) => assessResponses([...earlierStates, state], index));
   const { faults, isOutage, blamedIndexes } = responses[regionIndex];
   const isBlamed = (isOutage && !blamedIndexes.length) || responses.some((each) => each.blamedIndexes.includes(regionIndex));
-  if (!isDeciding(state.health[regionIndex]) || isBlamed || isStalled(state, regionIndex)) return "bad";
+  const streams = state.health.flatMap((each) => getLeader(each)?.streams ?? []).filter((each) => each.peer_region === regionIndex);
+  const isLate = isStalled(state, regionIndex) || (isSlow(state, regionIndex) && streams.some((each) => isVoteLate(state, each)));
+  if (!isDeciding(state.health[regionIndex]) || isBlamed || isLate) return "bad";
   const isOwn = (node) => node.region_index === regionIndex && ["replica", "gateway"].includes(node.role);
   const hasLatePeer = getLeader(state.health[regionIndex]).streams.some((each) => isVoteLate(state, each) || !isStreamUsable(each));
   const hasFaultyNode = [...listFaultyNodes(state), ...state.nodes.filter((node) => node.action)].some(isOwn);
