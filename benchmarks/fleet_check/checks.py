@@ -26,7 +26,7 @@ def _get_release_time(shift: Fields) -> float:
     return min(shift["end"], shift["released_at" if has_release else "ended_at"])
 
 
-def _list_outages(record: Record, site: int | None = None) -> list[tuple[float, float]]:
+def list_outages(record: Record, site: int | None = None) -> list[tuple[float, float]]:
     """Return the times of all faults, or of those of the fleet of `site`, with their recovery."""
     return [
         (fault["start"], fault["time"] + _RECOVERY_SECONDS + fault.get("restart_seconds", 0))
@@ -62,7 +62,7 @@ def _check_setpoint_gaps(record: Record) -> Violations:
     for site in record.settings_by_site:
         spans = _list_setpoint_spans(record, site)
         start_time = min(spans)[0] if spans else 0
-        for gap in _list_gaps(start_time, end_time, spans + _list_outages(record, site)):
+        for gap in _list_gaps(start_time, end_time, spans + list_outages(record, site)):
             yield "setpoint_missing", f"site {site} from {gap[0]} to {gap[1]}"
 
 
@@ -168,7 +168,7 @@ def _check_held_capacity(record: Record) -> Violations:
     end_time = record.list_notes("end")[0]["time"]
     for seconds, shift in _list_release_delays(record):
         start = shift["ended_at"]
-        if _sum_gaps(start, start + seconds, _list_outages(record)) > _MAX_RELEASE_SECONDS:
+        if _sum_gaps(start, start + seconds, list_outages(record)) > _MAX_RELEASE_SECONDS:
             yield "late_acknowledgement", repr(shift)
     # Every job has ended, so at most the present interval is still booked.
     for shift in record.shifts.values():
@@ -198,7 +198,7 @@ def _compute_excused_seconds(record: Record, note: Fields) -> float:
     """
     release, deadline = (parse_time(note["job"][name]) for name in ("release", "deadline"))
     window = max(note["time"], release), deadline
-    spans, outages = _list_setpoint_spans(record, note["site"]), _list_outages(record, note["site"])
+    spans, outages = _list_setpoint_spans(record, note["site"]), list_outages(record, note["site"])
     downtime_seconds = _sum_gaps(*window, spans) - _sum_gaps(*window, spans + outages)
     return downtime_seconds + _compute_rounding_seconds(record, note)
 

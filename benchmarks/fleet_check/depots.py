@@ -69,7 +69,7 @@ class DepotCampaign(Campaign):
         return _BANK if _is_bank(site) else _DEPOT | {"power_cap_kw": cap_kw}
 
     def _get_fleet_command(self) -> list[str]:
-        cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: self._worker_count]))
+        cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-self._worker_count :]))
         script = str(Path(__file__).with_name("faulty_solver.py"))
         return ["taskset", "-c", cores, sys.executable, script, str(self._mode_path)]
 

@@ -7,6 +7,8 @@ from unittest import mock
 import pytest
 
 from cerise.concurrency import cancel_tasks
+from cerise.fleet import host
+from cerise.site import solver_thread
 from cerise.site.daemon import FleetMembership, SiteDaemon
 from cerise.site.pacing import SPACING_SECONDS, Pacer, measure_loop_time
 from cerise.site.view import AllianceView
@@ -131,3 +133,71 @@ def test_site_decides_earlier_by_the_time_of_the_sites_after_it(depot):
     daemon._record_loop_time(0.01)
 
     assert [daemon._is_decision_due(each, START) for each in (24.9, 25.1)] == [True, False]
+
+
+@run_in_loop
+async def test_reserved_time_includes_the_call_of_the_equipment(depot, monkeypatch):
+    depot.create_files()
+    now, daemon = 0, SiteDaemon(depot.directory, depot.clocks)
+    clocks = mock.Mock(perf_counter=lambda: now, thread_time=lambda: now)
+    monkeypatch.setattr("cerise.site.pacing.time", clocks)
+
+    def write_setpoints(*_arguments):
+        nonlocal now
+        now += 3
+
+    monkeypatch.setattr("cerise.site.daemon.write_file_atomically", write_setpoints)
+    daemon._membership = member = mock.Mock(site_index=7)
+    async with daemon.site:
+        await daemon._make_decision(START + 300)
+        await daemon.site.start_synchronization()
+        daemon._record_loop_time(1)
+
+    member.pacer.record_plan.assert_called_with(7, 4)
+
+
+@pytest.mark.parametrize(("site_count", "expected"), [(250, 1), (500, 2), (1000, 4), (2500, 4)])
+def test_full_worker_polls_its_sites_less_often(site_count, expected):
+    pacer = Pacer()
+    for index in range(site_count):
+        pacer.record_plan(index, 0.01)
+
+    assert pacer.get_poll_factor() == expected
+
+
+@pytest.mark.parametrize("iteration_seconds", [0, 0.2, 1])
+@run_in_loop
+async def test_starts_catch_up_with_a_slow_event_loop_before_any_solve(
+    monkeypatch, iteration_seconds
+):
+    now, defer_solves = 0.0, mock.Mock()
+
+    async def advance_time(seconds):
+        nonlocal now
+        now += max(seconds, iteration_seconds)
+
+    monkeypatch.setattr(host, "time", mock.Mock(monotonic=lambda: now))
+    monkeypatch.setattr(host, "asyncio", mock.Mock(sleep=advance_time))
+    monkeypatch.setattr(host, "defer_solves", defer_solves)
+
+    await host.FleetHost._start_tasks(mock.Mock(_tasks={}), list(range(1000)))
+
+    assert 40 - 1 <= now <= max(40, 1000 / 8 * iteration_seconds) + 1
+    assert defer_solves.called == (iteration_seconds == 1)
+
+
+@run_in_loop
+async def test_deferred_solve_waits_for_the_rest_of_the_deferral(monkeypatch):
+    now = 100.0
+
+    def advance_time(seconds):
+        nonlocal now
+        now += seconds
+
+    monkeypatch.setattr(solver_thread, "time", mock.Mock(monotonic=lambda: now, sleep=advance_time))
+    monkeypatch.setattr(solver_thread, "_deferred_until", 0.0)
+    solver_thread.defer_solves(2)
+
+    await asyncio.to_thread(solver_thread._wait_for_event_loop, asyncio.get_running_loop())
+
+    assert now == 102

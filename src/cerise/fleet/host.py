@@ -19,6 +19,7 @@ from cerise.site.daemon import FleetMembership, SiteDaemon
 from cerise.site.directory import SiteDirectory
 from cerise.site.pacing import SPACING_SECONDS, Pacer
 from cerise.site.setpoints import Decision
+from cerise.site.solver_thread import defer_solves
 from cerise.site.token_renewer import TokenRenewer
 from cerise.site.view import AllianceView
 
@@ -29,6 +30,8 @@ _MAX_OFFSET_SECONDS = 60.0
 _MAX_CONCURRENT_DECISION_COUNT = 32
 # The starts that a long event loop iteration has delayed by up to this time follow at once.
 _MAX_START_LAG_SECONDS = 8 * SPACING_SECONDS
+# It covers the next iteration of a loop that is behind with its starts.
+_SOLVER_DEFERRAL_SECONDS = 2.0
 _logger = structlog.get_logger(__name__)
 
 
@@ -99,16 +102,25 @@ class FleetHost:
                 for index in site_indexes
                 if index not in self.daemons
             }
-            next_start_time = time.monotonic()
-            for index in site_indexes:
-                if index not in self._tasks or self._tasks[index].done():
-                    self._tasks[index] = asyncio.create_task(self._run_site(index, is_single=False))
-                    now = time.monotonic()
-                    next_start_time = max(next_start_time, now - _MAX_START_LAG_SECONDS)
-                    next_start_time += SPACING_SECONDS
-                    if next_start_time > now:
-                        await asyncio.sleep(next_start_time - now)
+            await self._start_tasks(
+                [x for x in site_indexes if x not in self._tasks or self._tasks[x].done()]
+            )
             await asyncio.sleep(_POLL_SECONDS)
+
+    async def _start_tasks(self, site_indexes: list[int]) -> None:
+        """Start the sites SPACING_SECONDS apart on average, however long a loop iteration takes."""
+        next_start_time = time.monotonic()
+        for index in site_indexes:
+            self._tasks[index] = asyncio.create_task(self._run_site(index, is_single=False))
+            now = time.monotonic()
+            if next_start_time < now - _MAX_START_LAG_SECONDS:
+                next_start_time = now - _MAX_START_LAG_SECONDS
+                if len(site_indexes) > _MAX_CONCURRENT_DECISION_COUNT:
+                    # A site has no new setpoints until it starts.
+                    defer_solves(_SOLVER_DEFERRAL_SECONDS)
+            next_start_time += SPACING_SECONDS
+            if next_start_time > now:
+                await asyncio.sleep(next_start_time - now)
 
     async def _run_site(self, site_index: int, is_single: bool) -> None:
         structlog.contextvars.bind_contextvars(site=site_index)

@@ -154,6 +154,8 @@ class Bookings:
 
     def split_commitment(self, commitment: Commitment) -> list[Commitment]:
         """Return the consecutive parts of `commitment` inside which no shift starts or ends."""
+        if not self.by_id:
+            return [commitment]
         first, end = commitment.start, commitment.end
         times = {time for x in self._select_usable().values() for time in (x.start, x.end)}
         return [

@@ -205,6 +205,11 @@ class Site:
         """Whether setpoints were applied late or a shift was split, so a revision is due."""
         return self._synchronizer.is_behind_plan
 
+    @property
+    def publication_seconds(self) -> float:
+        """The event loop's time for the last call of `apply_setpoints`, which has its own task."""
+        return self._synchronizer.publication_seconds
+
     def take_idle_decision(self, start: int) -> bool:
         """Return, once, whether a failed call has idled a bank that can decide `start` again."""
         is_behind, self._synchronizer.is_behind_plan = self.is_behind_plan, False

@@ -222,9 +222,12 @@ class SiteDaemon:
 
     async def wait_for_plan(self) -> SitePlan | None:
         """Return a plan that reflects every change so far."""
+        await self._wait_for_revision()
+        return self.site.get_plan()
+
+    async def _wait_for_revision(self) -> None:
         change_count = self._change_count
         await self.site.changes.wait_until(lambda: self._planned_change_count >= change_count)
-        return self.site.get_plan()
 
     async def wait_for_first_plan(self) -> None:
         """Return once the site has started and has setpoints."""
@@ -232,7 +235,7 @@ class SiteDaemon:
 
     async def wait_for_admissions(self) -> list[Progress]:
         """Return the jobs once no admission depends on the duration of `apply_command`."""
-        await self.wait_for_plan()
+        await self._wait_for_revision()
         await self.site.changes.wait_until(lambda: not self.site.has_provisional_admissions)
         return self.site.list_jobs()
 
@@ -383,7 +386,7 @@ class SiteDaemon:
 
     def _record_loop_time(self, seconds: float) -> None:
         if member := self._membership:
-            member.pacer.record_plan(member.site_index, seconds)
+            member.pacer.record_plan(member.site_index, seconds + self.site.publication_seconds)
 
     async def _finish_single_run(self) -> None:
         """Raise CeriseError unless the equipment confirms the setpoints."""

@@ -35,6 +35,8 @@ _MAX_BACKLOG_SECONDS = 10.0
 _admission_executor = ThreadPoolExecutor(1, "admission")
 _fast_executor = ThreadPoolExecutor(1, "solver")
 _slow_executor = ThreadPoolExecutor(1, "slow-solver")
+# A monotonic time.
+_deferred_until = 0.0
 _logger = structlog.get_logger(__name__)
 
 _Result = TypeVar("_Result")
@@ -89,8 +91,16 @@ async def run_admission(action: Callable[[], object], wait: SolverWait, deadline
         future.cancel()
 
 
+def defer_solves(seconds: float) -> None:
+    """Start no optimization in this process for `seconds`, since more urgent work is late."""
+    global _deferred_until
+    _deferred_until = time.monotonic() + seconds
+
+
 def _wait_for_event_loop(loop: asyncio.AbstractEventLoop) -> None:
     """Block this thread while `loop` has a backlog, which a solve on its core would prolong."""
+    while (remaining_seconds := _deferred_until - time.monotonic()) > 0:
+        time.sleep(remaining_seconds)
     deadline = time.monotonic() + _MAX_BACKLOG_SECONDS
     while time.monotonic() < deadline:
         event = threading.Event()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Callable
 
 from cerise.concurrency import ChangeSignal
@@ -9,6 +10,7 @@ from cerise.site.admissions import Admissions
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS
 from cerise.site.bookings import Bookings
 from cerise.site.clock import SchedulingClock
+from cerise.site.pacing import measure_loop_time
 from cerise.site.schedule import Schedule
 from cerise.site.setpoints import (
     ApplySetpoints,
@@ -79,6 +81,8 @@ class Synchronizer:
         self.is_behind_plan = False
         # Whether an attempt since the last success has settled or sent other than planned powers.
         self._is_late = False
+        # For how long the last call of the equipment, with its writes, occupied the event loop.
+        self.publication_seconds = 0.0
         self._synchronization: asyncio.Task[None] | None = None
         self._suspension: asyncio.Task[None] | None = None
 
@@ -91,11 +95,16 @@ class Synchronizer:
 
     async def _synchronize_equipment(self) -> None:
         while self._has_setpoints():
-            await self.publish_setpoints()
+            record_time = functools.partial(self._record_loop_time, self.equipment.attempt_count)
+            await measure_loop_time(self.publish_setpoints(), record_time)
             async with self.planning_lock:
                 await self.release_unused()
             if self.equipment.is_current:
                 return
+
+    def _record_loop_time(self, earlier_attempt_count: int, seconds: float) -> None:
+        if attempt_count := self.equipment.attempt_count - earlier_attempt_count:
+            self.publication_seconds = seconds / attempt_count
 
     async def release_unused(self) -> None:
         """Give back what neither the setpoints nor the plan use. Hold `planning_lock`."""
