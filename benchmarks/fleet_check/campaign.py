@@ -90,7 +90,7 @@ class Campaign:
         self._directory, self._seed = directory, seed
         self._duration_seconds = duration_seconds
         self._processes: dict[str, subprocess.Popen] = {}
-        self._stop_event = threading.Event()
+        self._stop_event, self._note_lock = threading.Event(), threading.Lock()
         topology = f"{_TOPOLOGY}period_seconds = {self._period_seconds}\n"
         (directory / "topology.toml").write_text(topology)
         _run_command("init", directory / "cluster", "--topology", directory / "topology.toml")
@@ -111,7 +111,8 @@ class Campaign:
                 # The last jobs end, and their sites decide once more.
                 time.sleep(30)
                 self._write_note("end")
-                self._record_jobs(random.Random(), pause_seconds=0)
+                with ThreadPoolExecutor(32) as executor:
+                    list(executor.map(self._record_site_jobs, self._list_sites()))
                 options = ["--cluster", self._cluster.path, "--operator", "a", "--timeout", "60s"]
                 _run_command(
                     "shift", "export", *options, "--output", self._directory / "shifts.csv"
@@ -141,7 +142,7 @@ class Campaign:
             list(executor.map(repeat_step, range(len(steps)), steps))
 
     def _write_note(self, note_type: str, **fields: object) -> None:
-        with (self._directory / "notes.jsonl").open("a") as file:
+        with self._note_lock, (self._directory / "notes.jsonl").open("a") as file:
             file.write(json.dumps({"type": note_type, "time": time.time(), **fields}) + "\n")
 
     def _list_sites(self) -> list[tuple[str, int]]:
@@ -237,10 +238,13 @@ class Campaign:
             self._write_note("admissions", site=site, jobs=jobs)
 
     def _record_jobs(self, _generator: random.Random, pause_seconds: float = 0.3) -> None:
-        for home, site in self._list_sites():
-            if pause_seconds and self._stop_event.wait(pause_seconds):
+        for each in self._list_sites():
+            if self._stop_event.wait(pause_seconds):
                 return
-            self._record_response(site, self._call_site(home, site, "jobs"))
+            self._record_site_jobs(each)
+
+    def _record_site_jobs(self, region_and_site: tuple[str, int]) -> None:
+        self._record_response(region_and_site[1], self._call_site(*region_and_site, "jobs"))
 
     def _change_limit(self, generator: random.Random) -> None:
         """Curtail a line or a sink, wait until that is applied, and raise it again."""

@@ -297,7 +297,9 @@ def summarize_record(record: Record) -> dict[str, object]:
     delays = sorted(seconds for seconds, _ in _list_release_delays(record)) or [0]
     shortfalls = [seconds for seconds, _ in list_shortfalls(record)]
     excused = [_compute_excused_seconds(record, note) for _, note in list_shortfalls(record)]
+    first_times = [each[0]["start"] for each in record.segments_by_site.values() if each]
     return {
+        "start_seconds": round(max(first_times) - min(first_times)),
         "sites": Counter(each["kind"] for each in record.settings_by_site.values()),
         "faults": Counter(note["kind"] for note in record.faults),
         "solver_faults": Counter(note["mode"] for note in record.list_notes("solver_fault")),
