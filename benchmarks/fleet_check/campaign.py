@@ -171,7 +171,8 @@ class Campaign:
     def _create_settings(self, region: str, site: int) -> dict[str, object]:
         sinks = {other: "hall" for other in REGIONS if other != region and has_sinks(site)}
         powers = {"power_cap_kw": CAP_KW, "movable_kw": MOVABLE_KW}
-        return {"kind": "data_center", **powers, "sinks": sinks}
+        minutes = (5, 5, 15, 5, 60)[site % 5]
+        return {"kind": "data_center", **powers, "sinks": sinks, "interval_minutes": minutes}
 
     def _get_fleet_command(self) -> list[str]:
         return [sys.executable, "-m", "cerise"]

@@ -237,7 +237,8 @@ def _check_reported_shortfalls(record: Record) -> Violations:
             each for each in record.decisions_by_site[note["site"]] if each["start"] >= deadline
         ]
         # A fleet that is down at that decision makes it up without printing it.
-        if later and (last := min(later, key=lambda each: each["start"]))["start"] < deadline + 300:
+        step = 60 * record.settings_by_site[note["site"]].get("interval_minutes", 5)
+        if later and (last := min(later, key=lambda x: x["start"]))["start"] < deadline + step:
             lacking_seconds = seconds - _compute_rounding_seconds(record, note)
             reported_kwh = last["missed_kwh"].get(job["name"], 0) + _ENERGY_TOLERANCE_KWH
             power_kw = job["max_power_kw"] * _get_efficiency(record, note)
