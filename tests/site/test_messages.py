@@ -2,7 +2,11 @@
 
 from unittest import mock
 
+import pytest
+
+from cerise.errors import InputError
 from cerise.learning.history.series import SeriesKind
+from cerise.site.daemon import SiteDaemon
 from tests.site.test_accounts import create_job, stopped_cluster
 from tests.site.test_daemon_faults import depot
 from tests.support.event_loop import run_in_loop
@@ -23,3 +27,17 @@ async def test_regions_without_a_recent_price_are_logged_once(depot):
 
     [call] = [x for x in logger.warning.call_args_list if x.args == ("regions_without_price",)]
     assert "south" in call.kwargs["regions"] and "north" not in call.kwargs["regions"]
+
+
+@run_in_loop
+async def test_single_run_decides_and_then_fails_for_an_ignored_job_file(depot):
+    depot.create_files()
+    depot.write_job(create_job(10, 50, 0, 7200))
+    with depot.directory.inputs_path.open("a") as file:
+        file.write('regions = ["sout"]\n')
+    decisions = []
+
+    with pytest.raises(InputError, match=r"jobs\.toml was ignored.*sout"):
+        await SiteDaemon(depot.directory, depot.clocks).run(decisions.append, is_single=True)
+
+    assert len(decisions) == 1

@@ -12,7 +12,8 @@ An independent tester (a model) followed the manual from the start, and listed 3
 | A call to a region without a leader said that the gateway "did not respond within 0.7 s" | That was the last attempt's time. A gateway returns a PING only while it has a leader, so the message now names both causes (`tests/dashboard/test_faults.py`). The first fix assumed that it always does, and changed nothing on a real cluster. Only considered: a quick error from the gateway, which would keep a client from trying another one |
 | Two copies in one file got advice that needs a stored series | It now says to import one (`tests/history/test_duplicates.py`) |
 | No command showed a control room's token ID | `token list --role` |
-| A site without usable prices said nothing | It logs `regions_without_price` at each change, and an import without `--region` says so (`tests/site/test_messages.py`) |
+| `site run --once` exited with 0 after ignoring `jobs.toml` | It now decides, and then exits with 2 (`tests/site/test_messages.py`) |
+| A site without usable prices said nothing | It logs `regions_without_price` at each change, and an import without `--region` says so (the same file) |
 | The OCPP example gave `bus%203` nothing, and refused transactions | It decodes the name, and answers those calls (`tests/site/test_api.py`) |
 | Messages named the wrong thing: shifts for an aggregator, interval numbers, no option, reserved power for a price, an unknown operator, unreached nodes, privacy IDs without training | Each text was corrected |
 
@@ -21,4 +22,4 @@ the bookings of `--once`, the fields of `GET /v1/jobs` and the command line of 0
 
 A rolling restart of 11 operators aborted a round. That follows from the rule that an operator skips the round in which it starts, and was not rerun. The help of `cluster restart` promised otherwise, and now says so.
 
-**Cost.** Three exit codes changed. The changelog lists them.
+**Cost.** Four exit codes changed. The changelog lists them.

@@ -117,6 +117,7 @@ class SiteDaemon:
         # A history of an unknown format prevents the start.
         directory.history.list_series()
         self._history_digest = b""
+        self._job_file_error = ""
         self._apply_durations: deque[float] = deque(maxlen=_APPLY_DURATION_COUNT)
         create_private_directory(directory.data_directory)
         self._command = ApplyCommand(
@@ -389,7 +390,7 @@ class SiteDaemon:
             member.pacer.record_plan(member.site_index, seconds + self.site.publication_seconds)
 
     async def _finish_single_run(self) -> None:
-        """Raise CeriseError unless the equipment confirms the setpoints."""
+        """Raise CeriseError unless the equipment confirms the setpoints of a valid `jobs.toml`."""
         site = self.site
         if not site.has_call_failed:
             if site.has_unconfirmed_shifts:
@@ -408,6 +409,8 @@ class SiteDaemon:
                 f"the equipment has not confirmed {self.directory.setpoints_path}; see the log, "
                 f"and check apply_command={list(self.settings.apply_command)}"
             )
+        if self._job_file_error:
+            raise InputError(f"{self.directory.inputs_path} was ignored: {self._job_file_error}")
 
     async def _watch_inputs(self) -> None:
         """Request a plan once a changed `jobs.toml` has stayed the same for one poll.
@@ -552,11 +555,12 @@ class SiteDaemon:
                 measurement_time = min(start, self.site.get_revision_start())
                 self.site.set_stored_energy(inputs.stored_kwh, measurement_id, measurement_time)
             self.site.check_jobs(inputs.jobs + self._posted_jobs, start)
-            self._file_jobs = inputs.jobs
+            self._file_jobs, self._job_file_error = inputs.jobs, ""
             if inputs.jobs != self._saved_file_jobs:
                 self.directory.save_file_jobs(inputs.jobs)
                 self._saved_file_jobs = inputs.jobs
         except InputError as error:
+            self._job_file_error = str(error)
             _logger.error("jobs_not_updated", reason=str(error))
         except OSError as error:
             _logger.error("jobs_not_saved", reason=str(error))
