@@ -16,6 +16,7 @@ def test_member_that_lost_a_file_downloads_its_corrupt_ones_too(
 ):
     """Case `corrupt_shared_files_cause_restart_loop`."""
     directory, names = MemberDirectory(tmp_path), ("lost", "corrupt", "intact")
+    directory.files_directory.mkdir()
     store = SnapshotStore(directory)
     for name in names:
         directory.write_file(name, 0, b"rows")
