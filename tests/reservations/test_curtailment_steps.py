@@ -76,6 +76,7 @@ class TickedLeader:
 
     def restart(self):
         self._scans = BackgroundScans(self.region.machine, self.region)
+        self.has_sent_checkpoint = False
 
     def run_tick(self, elapsed_seconds=0.11):
         """Commit the tick's command, and return the `id_low` of its shifts."""
@@ -84,6 +85,7 @@ class TickedLeader:
             return []
         self.region.commit(commands=[command])
         if command.kind == CHECKPOINT_KIND:
+            self.has_sent_checkpoint = True
             return []
         return np.frombuffer(command.keys, KEY_DTYPE)["id_low"].tolist()
 
@@ -517,6 +519,41 @@ def revoke_shifts(leader, count):
     while len(selected_ids) < count:
         selected_ids += leader.run_tick()
     return selected_ids
+
+
+def test_new_leaders_continue_a_proof_without_reading_its_victims_again(read_counts):
+    grid, row_counts = ScriptedGrid(), []
+    _, central, south = grid.regions
+    book_shifts(grid, central, south, 1000)
+    set_limit(central, 50)
+    leader = TickedLeader(central)
+
+    for _ in range(4):
+        revoke_shifts(leader, 60)
+        central.take_snapshot()
+        leader.restart()
+        read_counts.clear()
+        revoke_shifts(leader, 1)
+        row_counts.append(sum(read_counts))
+
+    assert max(row_counts) <= 1.5 * row_counts[0]
+
+
+def test_continued_proof_subtracts_the_shifts_that_it_has_passed_over():
+    """Only the long shifts are proven."""
+    grid, shifts, selected_ids = ScriptedGrid(), [], []
+    _, central, south = grid.regions
+    for count in (3, 1) * 20:
+        shifts += book_shifts(grid, central, south, 5, interval_count=count)
+    set_limit(central, 40)
+    leader = TickedLeader(central)
+
+    while central.machine.lines.list_exceeded_directions():
+        selected_ids += leader.run_tick()
+        if leader.has_sent_checkpoint:
+            leader.restart()
+
+    assert sorted(selected_ids) == list(map(get_id, shifts[40:]))
 
 
 def test_new_leader_ignores_the_checkpoint_of_an_earlier_equal_limit():

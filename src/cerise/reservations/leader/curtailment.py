@@ -17,7 +17,7 @@ from cerise.config.topology import FULL_WEIGHT
 from cerise.protocol.codes import NO_DIRECTION, TIMESTAMP_COUNTER_BITS, Flag, Status
 from cerise.protocol.records import Records, copy_prefixes, join_records
 from cerise.reservations.leader.planning import admit_shifts, mark_ranks_from_cutoff, remove_shifts
-from cerise.reservations.leader.victim_proof import VictimProof, count_min_victims
+from cerise.reservations.leader.victim_proof import VictimProof, count_min_victims, weigh_powers
 from cerise.reservations.records import (
     ATTESTATION_STATUS,
     KEY_DTYPE,
@@ -26,7 +26,7 @@ from cerise.reservations.records import (
     join_rows,
     remove_sinks,
 )
-from cerise.reservations.state.checkpoints import ScanRecord, SpanRecord
+from cerise.reservations.state.checkpoints import ProofRecord, ScanRecord, SpanRecord
 from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import Catalog
@@ -124,10 +124,12 @@ class VictimScan:
         # The removed shifts that were not admitted again.
         self._removed_count = 0
         self._pages = self._iterate_victims(self.view.live_rows)
-        # The arguments of the last pass, and its current band and span.
+        # The arguments of the last pass, and its current band and span. A proof has the band -1.
         self._spans: list[_Span] = []
         self._undecided_victims = _NO_VICTIMS
-        self.position = (0, 0)
+        self.position = (-1, 0)
+        # What this scan's proof has read, and before that an earlier scan's.
+        self._proof_record: ProofRecord | None = None
         # Until this ends, the victims are proven ones. Later steps return again those that remain.
         self.is_planning = True
         self._proven_pages: Iterator[Records] | None = None
@@ -165,8 +167,11 @@ class VictimScan:
             self._search_index, self._is_original_view = self._store.file_set.search_index, False
         return self._run_step
 
-    def create_record(self) -> ScanRecord:
-        """Return what continues the last pass at `position`."""
+    def create_record(self) -> ProofRecord | ScanRecord | None:
+        """Return what continues the scan, once all victims so far are revoked."""
+        if self.position[0] < 0:
+            # Proven victims are discarded when the planning ends.
+            return self._proof_record if self.is_planning else None
 
         def encode_intervals(intervals: _Intervals) -> bytes:
             return (intervals - self._first_interval).astype("<u2").tobytes()
@@ -188,8 +193,11 @@ class VictimScan:
         parts = intervals, cutoff_ranks, spared_keys, undecided_victims
         return ScanRecord(self._timestamp, *parts, spans, self.position)
 
-    def resume_record(self, record: ScanRecord, first_interval: int) -> None:
-        """Before the first step: continue an earlier scan of the counter, as of its creation."""
+    def resume_record(self, record: ProofRecord | ScanRecord, first_interval: int) -> None:
+        """Before the first step: continue an earlier scan's proof, or else its last pass."""
+        if isinstance(record, ProofRecord):
+            self._proof_record = record
+            return
 
         def decode_intervals(data: bytes) -> _Intervals:
             return np.frombuffer(data, "<u2").astype(np.int64) + first_interval
@@ -352,13 +360,19 @@ class VictimScan:
             return
         proof.remove_shifts(select_overlapping_shifts(self._pending, pivot))
         waiting, end_rank = [], _MAX_RANK
-        view = replace(self.view, selection=_select_intervals(self.view.selection, pivot))
+        selection = _select_intervals(self.view.selection, pivot)
+        if (record := self._proof_record) is not None and record.pivot == pivot[0]:
+            # The pivot has been exceeded ever since, so it has taken no shift.
+            proof.skip_load(record.retained_kw)
+            selection = selection._replace(max_id_time_ms=record.end_time_ms)
+            end_rank = record.end_time_ms << TIMESTAMP_COUNTER_BITS
+        view = replace(self.view, selection=selection)
         spans = [_Span(selection, pivot) for selection in _divide_ids(view)]
         del view
         for span in spans:
             if proof.is_exhausted:
                 return
-            start_rank = span.selection.min_id_time_ms << TIMESTAMP_COUNTER_BITS
+            start_rank = (start_ms := span.selection.min_id_time_ms) << TIMESTAMP_COUNTER_BITS
             for each in span, self._select_late_decisions(span, start_rank):
                 for shifts in self._read_candidates(each, pivot):
                     waiting.append(shifts.compress(shifts["rank"] < end_rank))
@@ -369,6 +383,10 @@ class VictimScan:
             victims = proof.remove_shifts(shifts.compress(is_due))
             self._has_proven_victims |= len(victims) > 0
             yield from self._split_victims(victims)
+            if self._has_proven_victims:
+                retained_kw = proof.retained_kw + int(weigh_powers(waiting[0]).sum())
+                self._proof_record = ProofRecord(int(pivot[0]), start_ms, retained_kw)
+                self.position = -1, self.position[1] + 1
 
     def _select_victims(self, shifts: Records) -> Records:
         is_marked = mark_ranks_from_cutoff(shifts, self._first_interval, self._cutoff_ranks)
@@ -587,7 +605,7 @@ def _divide_ids(view: StoreView) -> list[Selection]:
     all_times_ms = np.concatenate(times_ms)
     order = np.argsort(-all_times_ms)
     totals = np.concatenate(row_counts)[order].cumsum()
-    spans, end_ms = [], MAX_INTEGER
+    spans, end_ms = [], view.selection.max_id_time_ms
     total = span_row_count = _FIRST_SPAN_ROW_COUNT
     while (index := int(np.searchsorted(totals, total)) + 1) < len(totals):
         if (start_ms := int(all_times_ms[order[index]]) + 1) < end_ms:

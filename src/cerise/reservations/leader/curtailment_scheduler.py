@@ -82,10 +82,10 @@ class _Curtailment:
             self._unsaved_count += len(victims)
             commands = _create_curtail_commands(victims)
             is_due = self._writes_checkpoints and self._unsaved_count >= _CHECKPOINT_VICTIM_COUNT
-            if is_due and scan.position != self._saved_position and not scan.is_finished:
+            is_due &= scan.position != self._saved_position and not scan.is_finished
+            if is_due and (record := scan.create_record()) is not None:
                 self._saved_position, self._unsaved_count = scan.position, 0
                 limits = self._is_exceeded.tobytes(), self._thresholds_kw.tobytes()
-                record = scan.create_record()
                 checkpoint = Checkpoint(self._epoch, self._first_interval, *limits, record)
                 commands += create_checkpoint_commands(self._counter, checkpoint)
             return commands

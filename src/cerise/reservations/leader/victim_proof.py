@@ -22,7 +22,7 @@ _Integers = NDArray[np.int64]
 _LARGE_LOAD_SHARE = 0.25
 
 
-def _weigh_powers(shifts: Records) -> _Integers:
+def weigh_powers(shifts: Records) -> _Integers:
     return np.asarray(-(-shifts["power_kw"].astype(np.int64) * shifts["weight"] // FULL_WEIGHT))
 
 
@@ -36,7 +36,7 @@ def _sort_bounds(bounds: Records, interval: int) -> Records:
 def count_min_victims(bounds: Records, undecided: Records, interval: int, excess_kw: int) -> int:
     """Return how many shifts `excess_kw` takes even if the largest and `undecided` ones go."""
     bounds = _sort_bounds(bounds, interval)
-    excess_kw -= int(_weigh_powers(undecided).sum())
+    excess_kw -= int(weigh_powers(undecided).sum())
     totals_kw = np.diff(bounds["total_kw"].cumsum().clip(max=max(excess_kw, 0)), prepend=0)
     return int((totals_kw / bounds["max_kw"].clip(min=1)).sum())
 
@@ -58,6 +58,8 @@ class VictimProof:
     ) -> None:
         """`thresholds_kw` has the limit of each of the exceeded `intervals`."""
         self._intervals, self._pivot_index, self._excess_kw = intervals, pivot_index, excess_kw
+        # The load of the removed shifts that are not proven victims.
+        self.retained_kw = 0
         bounds = _sort_bounds(bounds, intervals[pivot_index])
         ends = bounds["end_interval"].astype(np.int64)
         totals_kw, maxima_kw = bounds["total_kw"], bounds["max_kw"]
@@ -80,10 +82,15 @@ class VictimProof:
         """Whether the excess without the removed shifts is too small for any window."""
         return self._excess_kw <= self._min_outside_kw
 
+    def skip_load(self, power_kw: int) -> None:
+        """Remove shifts without reading them. `power_kw` may exceed their load."""
+        self._excess_kw -= power_kw
+        self.retained_kw += power_kw
+
     def remove_shifts(self, shifts: Records) -> Records:
         """Return the proven victims among the next `shifts`."""
         shifts = shifts.take(np.argsort(shifts["rank"]))
-        powers_kw = _weigh_powers(shifts)
+        powers_kw = weigh_powers(shifts)
         self._excess_kw -= int(powers_kw.sum())
         excess_kw = self._excess_kw + powers_kw.cumsum()
         # A paired shift needs less room than its power, and equal ranks have no order here.
@@ -96,6 +103,7 @@ class VictimProof:
         max_room_kw = np.where(is_full, self._max_small_kw - 1, MAX_INTEGER)
         room_kw = self._room_kw.flatten()
         is_victim = mark_oversized_shifts(powers_kw * is_plain, windows, max_room_kw, room_kw)
+        self.retained_kw += int(powers_kw.sum(where=~is_victim))
         return shifts.compress(is_victim)
 
     def _find_windows(self, starts: _Integers, ends: _Integers) -> _Integers:

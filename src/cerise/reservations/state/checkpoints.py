@@ -32,7 +32,15 @@ class SpanRecord(msgspec.Struct, frozen=True, array_like=True):
     min_rank: int
 
 
-class ScanRecord(msgspec.Struct, frozen=True, array_like=True):
+class ProofRecord(msgspec.Struct, frozen=True, array_like=True, tag=0):
+    """At most `retained_kw` remain of the shifts in `pivot` from `end_time_ms` on."""
+
+    pivot: int
+    end_time_ms: int
+    retained_kw: int
+
+
+class ScanRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
     """What the last pass of a VictimScan needs, and its position. Arrays are little-endian."""
 
     timestamp: int
@@ -52,7 +60,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     first_interval: int
     is_exceeded: bytes
     thresholds_kw: bytes
-    scan: ScanRecord
+    scan: ProofRecord | ScanRecord
 
 
 def create_checkpoint_commands(counter: int, checkpoint: Checkpoint) -> list[LeaderCommand]:
