@@ -1,11 +1,13 @@
 """Encrypted archives, through the command line."""
 
 import errno
+import fcntl
 import io
 import json
 import math
 import os
 import shlex
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -15,8 +17,14 @@ from pathlib import Path
 import pyrage
 import pytest
 
+from cerise.cli.backup import _open_output
 from cerise.cluster.backup import verify_backup
-from cerise.cluster.backup_archive import extract_archive, parse_recipient, write_archive
+from cerise.cluster.backup_archive import (
+    extract_archive,
+    load_identities,
+    parse_recipient,
+    write_archive,
+)
 from cerise.config.alliance import Role
 from cerise.errors import StorageError
 from tests.cluster.shifts import TWO_REGIONS
@@ -292,3 +300,23 @@ def test_archive_links_small_data_files(node):
     write_archive(node, [pyrage.x25519.Identity.generate().to_public()], CountingOutput())
 
     assert 2 in link_counts
+
+
+def test_archive_and_its_extraction_leave_no_unsynced_writes_to_delay_a_log(
+    node, tmp_path, key_path, recipient, monkeypatch
+):
+    def is_synchronous(file):
+        return bool(fcntl.fcntl(file, fcntl.F_GETFL) & os.O_DSYNC)
+
+    def copy_content(source, output, *arguments):
+        are_synchronous.append(is_synchronous(output))
+        copyfileobj(source, output, *arguments)
+
+    with _open_output(path := tmp_path / "archive") as output:
+        are_synchronous, copyfileobj = [is_synchronous(output)], shutil.copyfileobj
+        write_archive(node, [parse_recipient(recipient)], output)
+    monkeypatch.setattr(shutil, "copyfileobj", copy_content)
+
+    with path.open("rb") as source, extract_archive(source, load_identities(key_path), tmp_path):
+        assert len(are_synchronous) > 2
+        assert all(are_synchronous)

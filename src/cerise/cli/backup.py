@@ -18,7 +18,7 @@ from cerise.config.units import format_time
 from cerise.errors import InputError, StorageError, UnavailableError
 from cerise.files import sync_directory
 from cerise.paths import is_directory, path_exists
-from cerise.runtime.copying import create_temporary_directory
+from cerise.runtime.copying import create_synchronous_file, create_temporary_directory
 
 # Each command imports these modules itself, because `node run` must import NumPy after `load_role`.
 if TYPE_CHECKING:
@@ -169,9 +169,8 @@ def _open_output(path: Path) -> Iterator[IO[bytes]]:
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
         with create_temporary_directory(path.parent) as temporary_path:
-            with (temporary_path / path.name).open("wb") as output:
+            with create_synchronous_file(temporary_path / path.name) as output:
                 yield output
-                os.fsync(output.fileno())
             (temporary_path / path.name).rename(path)
         sync_directory(path.parent)
     except OSError as error:

@@ -17,7 +17,7 @@ from cerise.cluster.backup import BackupIndex, copy_node
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.paths import path_exists
-from cerise.runtime.copying import copy_file, create_temporary_directory
+from cerise.runtime.copying import copy_file, create_synchronous_file, create_temporary_directory
 
 _BUFFER_BYTES = 1 << 20
 _OTHER_IDENTITY_PREFIXES = ("AGE-SECRET-KEY-PQ-", "AGE-PLUGIN-")
@@ -195,7 +195,7 @@ def _extract_member(archive: tarfile.TarFile, member: tarfile.TarInfo, root: Pat
         raise tarfile.TarError(f"{member.name!r} is not a file of a backup")
     (path if member.isdir() else path.parent).mkdir(parents=True, exist_ok=True)
     if (content := archive.extractfile(member)) is not None:
-        with path.open("xb") as file:
+        with create_synchronous_file(path) as file:
             shutil.copyfileobj(content, file, _BUFFER_BYTES)
 
 

@@ -7,6 +7,7 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from typing import IO
 
 from cerise.errors import InputError, StorageError
 from cerise.files import sync_directory
@@ -115,10 +116,16 @@ def _delete_abandoned_directories(parent: Path, includes_empty: bool) -> None:
                     shutil.rmtree(path)
 
 
+def create_synchronous_file(path: Path, flags: int = os.O_EXCL) -> IO[bytes]:
+    """Return a file with mode 0600, whose contents are durable after each step and each flush.
+
+    A log's commits wait behind all earlier writes to its disk, so those must not pile up.
+    """
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC | flags, 0o600)
+    return os.fdopen(descriptor, "wb", _COPY_STEP_BYTES)
+
+
 def copy_file(source_path: Path, copy_path: Path) -> None:
     """Copy to a new file with mode 0600, whose contents are durable on return."""
-    with source_path.open("rb") as source_file:
-        # Synchronous steps keep a backup on the log's disk from delaying its group commits.
-        descriptor = os.open(copy_path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
-        with os.fdopen(descriptor, "wb") as output_file:
-            shutil.copyfileobj(source_file, output_file, _COPY_STEP_BYTES)
+    with source_path.open("rb") as source_file, create_synchronous_file(copy_path, 0) as output:
+        shutil.copyfileobj(source_file, output, _COPY_STEP_BYTES)
