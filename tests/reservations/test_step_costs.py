@@ -6,6 +6,7 @@ from unittest import mock
 import numba
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cerise.config.sharing import SharingSettings
 from cerise.protocol.codes import INTERVAL_MS, SINK_COUNTER_BASE, Kind
@@ -168,6 +169,24 @@ def test_site_peaks_give_the_exact_hint_after_one_pass(monkeypatch):
 
     assert encoded[0] != encoded[1] != encoded[2]
     assert encoded[2] == hints.encode_hints(machine.arrays, [CENTRAL_TO_SOUTH], 1)
+
+
+def test_snapshot_has_many_site_rows_in_a_prepared_buffer_and_encodes_them_in_parts():
+    grid, machine = create_shared_region(list(range(1, 2001)))
+    central, powers_kw = grid.regions[CENTRAL], read_site_powers(machine.lines.ledger)
+    buffer = machine.site_row_buffer
+    buffer.prepare_buffer(machine.lines.ledger, central)
+    prepared = buffer._buffer
+
+    image = replace(snapshots.create_image(machine), open_rows=bytes(1 << 19))
+
+    assert image.site_rows[1].obj.base is prepared
+    assert max(map(len, snapshots._encode_in_parts(replace(image, files=[])))) < 1 << 20
+    assert len(snapshots.encode_image(image, machine.store.file_set, [])) < 1 << 20
+    buffer.prepare_buffer(machine.lines.ledger, central)
+    assert not np.shares_memory(buffer._buffer, prepared)
+    central.restore_snapshot(central.take_snapshot())
+    assert read_site_powers(central.machine.lines.ledger) == powers_kw
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a snapshot copies the whole ledger")

@@ -16,7 +16,7 @@ from cerise.config.version_rules import (
 from cerise.protocol.control import ChangeRecord, Excess, LineChange
 from cerise.protocol.records import view_bytes
 from cerise.raft.interface import Snapshot
-from cerise.reservations.capacity.site_usage import dump_site_rows, load_site_rows
+from cerise.reservations.capacity.site_usage import load_site_rows
 from cerise.reservations.host import FileStorage
 from cerise.reservations.legacy import version_2
 from cerise.reservations.legacy.version_2_files import OldFileInfo, convert_files
@@ -114,7 +114,7 @@ def create_image(machine: StateMachine) -> Image:
         msgspec.Raw(),
         machine.routing.hints.free_kw.tobytes(),
         machine.routing.backoffs.tobytes(),
-        dump_site_rows(lines.ledger),
+        machine.site_row_buffer.dump_rows(lines.ledger),
         unprotected=machine.unprotected.create_image(),
         remote_allowances=dump_allowances(machine.routing.hints),
         lines=machine.line_replication.create_image() if has_line_image else None,
@@ -137,20 +137,21 @@ def encode_image(image: Image, file_set: FileSet, outbox_files: list[list[Sealed
         outbox_files=[[file.info for file in files] for files in outbox_files],
     )
     # The ledger is mostly zeros. Open shifts are mostly random IDs, and many mean high load.
-    level = 1 if len(image.open_rows) < _MAX_COMPRESSED_ROW_BYTE_COUNT else 0
+    max_byte_count = max(_MAX_COMPRESSED_ROW_BYTE_COUNT, len(image.site_rows[1]) // 8)
+    level = 1 if len(image.open_rows) < max_byte_count else 0
     compressor = zlib.compressobj(level)
     return b"".join([*map(compressor.compress, _encode_in_parts(image)), compressor.flush()])
 
 
 def _encode_in_parts(value: object) -> Iterator[bytes | memoryview]:
     """Yield the MessagePack of `value`. One call for megabytes would hold the GIL for 1 to 5 ms."""
-    if isinstance(value, bytes) and len(value) > _PART_SIZE:
+    if isinstance(value, bytes | memoryview) and len(value) > _PART_SIZE:
         yield _LONG_HEADER.pack(_BIN_32, len(value))
         data = memoryview(value)
         yield from (data[start : start + _PART_SIZE] for start in range(0, len(data), _PART_SIZE))
     elif isinstance(value, Image | StreamImage | LineImage | LineUpdate):
         yield from _encode_in_parts(list(msgspec.structs.astuple(value)))
-    elif isinstance(value, list) and len(value) <= _MAX_SPLIT_LENGTH:
+    elif isinstance(value, list | tuple) and len(value) <= _MAX_SPLIT_LENGTH:
         yield _LONG_HEADER.pack(_ARRAY_32, len(value))
         for item in value:
             yield from _encode_in_parts(item)

@@ -96,6 +96,7 @@ class Snapshotter:
     def start_snapshot_if_due(self, log_index: int, interval_seconds: float) -> None:
         """The monotonic clock measures the delay, so a step of log time only moves the phase."""
         self.start_maintenance_if_due()
+        self._machine.site_row_buffer.prepare_buffer(self._machine.lines.ledger, self._host)
         elapsed_share = (
             self._host.get_monotonic_seconds() - self._start_seconds
         ) / interval_seconds

@@ -91,6 +91,7 @@ from cerise.reservations.state.outcome_queue import UnprotectedOutcomes
 from cerise.reservations.state.recounting import recount_counters, recount_site_usage
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.routing import create_routing
+from cerise.reservations.state.site_row_buffer import SiteRowBuffer
 from cerise.reservations.state.streams import Streams
 from cerise.reservations.state.usage_corrections import apply_correction
 from cerise.reservations.state.usage_counts import UsageCounts
@@ -164,6 +165,7 @@ class StateMachine:
         self.last_resends: dict[int, LeaderCommand] = {}
         self.checkpoints = Checkpoints()
         self.usage_counts = UsageCounts()
+        self.site_row_buffer = SiteRowBuffer()
         self.lines = OwnedLines(region, self.streams.get_own_epoch, self.register_array)
         self.line_replication = LineReplication(region, self.lines, self.send_messages)
         # The bound on the messages to one peer that the current entry has reserved room for.
