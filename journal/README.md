@@ -135,6 +135,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Elections during a curtailment](curtailment-elections.md)
 - [A curtailment in steps](curtailment-steps.md)
 - [The first revocation of a large curtailment](curtailment-proofs.md)
+- [Checkpoints of a curtailment](curtailment-checkpoints.md)
 - [A degraded machine stops leading](degraded-leader.md)
 - [A fixed election timeout](fixed-election-timeout.md)
 - [Learners: moving a replica, and growing a region](learners.md)

@@ -58,7 +58,7 @@ Six parts of the proof were removed one at a time. Tests failed for three, and t
 - **That reading an hour costs an hour's victims.** The passes read every exceeded interval back to the oldest victim of any.
 
 ## Left
-- A new leader reads the revoked range again before it finds the next victim. After 600,000 revocations on those three cores, that took 10 to 15 s. Skipping it needs the load of the shifts that were passed over, by time.
+- A new leader reads the revoked range again before it finds the next victim. After 600,000 revocations on those three cores, that took 10 to 15 s. [Checkpoints](curtailment-checkpoints.md) have since ended that.
 - The short running shifts wait for the two passes. Revocations pause if the proven ones run out first, as at 97%.
 - Nothing is proven while over 8 million unfinished rows are not covered, after an upgrade or a wipe. Each snapshot covers 8 million more.
 - Cancelled long shifts stay in the bounds, and a sink has only those of its region's lines. With more such load than excess, only the longest windows or none are proven.

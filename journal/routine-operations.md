@@ -33,7 +33,7 @@ So the table's figures for 200 million are those of an overloaded leader, and do
 - At the rated load, the promotion never began: no term rose. The benchmark filled a lost gateway's backlog with a blocking connection, which the sites had probably filled first. That connection no longer blocks, but the run was not repeated.
 - Both curtailments of 12 hours at the rated load ended with `replaced_shift_kept`: the last that a site had heard of a replaced shift was `accepted`. A leader had been killed seconds before, and gateways then get
   every open revocation again, so the record may only have ended too early. Two such runs at lower rates had no violation.
-  A third, with 20 million at 06406a09, had 15 of 20,721 replacements, accepted 3 to 10 s before the load's end. A lookup gave `revoked` for all 15, so the store was right. Whether their notices follow was not measured.
+  A third, with 20 million at 06406a09, had 15 of 20,721 replacements, accepted 3 to 10 s before the load's end. A lookup gave `revoked` for all 15, so the store was right. Their notices [did follow, but late](bugs/gateways/notice-waits-for-backlog.md).
 - With the 1,700 files of nine days, opening them takes 0.1 s, and each snapshot's file set 3 ms of a background thread.
 
 ## What stands in the way

@@ -96,6 +96,8 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [A withdrawn document set its limits](limits/withdrawn-document-raises-limit.md)
 - [A large curtailment revoked older shifts before newer ones](limits/curtailment-revokes-older-shifts-first.md)
 - [A limit above 0 revoked nothing for a minute and a half](limits/curtailment-reads-victims-first.md)
+- [The preview of a limit above 0 timed out with 200 million shifts](limits/partial-preview-times-out.md)
+- [An election paused a large curtailment](limits/election-pauses-curtailment.md)
 - [A withdrawn limit's victims were revoked for another 0.15 s](limits/withdrawn-limit-revokes-briefly.md)
 - [Curtailing a line and its interface revoked another line's shifts that fitted](limits/interface-revokes-fitting-shifts.md)
 - [A limit that 0.5.0 refused was applied under cluster version 7](limits/old-refusal-applied-after-upgrade.md)
@@ -241,6 +243,7 @@ One damaged page or failed read cost a whole file or replica, or a disk read ran
 - [Different corrupt pages of totals were never repaired](storage/corrupt-totals-never-repaired.md)
 - [Corrupt pages with different shifts were never repaired](storage/overlapping-corrupt-pages.md)
 - [A whole snapshot kept a replica's corrupt files](storage/download-keeps-corrupt-files.md)
+- [A replica whose store filled over half its disk never rejoined (partly fixed)](storage/snapshot-needs-room-for-two-stores.md)
 - [A replica's memory grew while its disk was full](storage/full-disk-grows-memory.md)
 - [A leader that could not write or read its files kept leading](storage/leader-without-storage-keeps-leading.md)
 - [A read error stopped every replay that needed the page](storage/read-error-stops-replay.md)
@@ -281,6 +284,7 @@ A timer was adapted to one fault and delayed the reaction to another, or a membe
 - [Hints of site shares stalled the leader of a full line](replication/site-hints-stall-leader.md)
 - [Beside a dead and a slow follower, no acceptance was timely](replication/slow-follower-makes-acceptances-late.md) (superseded)
 - [A snapshot download collapsed on a slow link](replication/slow-link-stalls-snapshot-download.md)
+- [A file that took over 120 s was never downloaded](replication/slow-link-restarts-snapshot-download.md)
 - [A region stopped if a replica stalled during another one's planned stop](replication/stall-during-planned-stop.md)
 - [Stalls make decisions late](replication/stalls.md)
 - [A handover cost more than a crash](replication/handover-costs-more-than-crash.md)
@@ -306,6 +310,7 @@ One connection or site could use an unbounded share of the loop, the memory or t
 - [A pipelined request overtook a replacement](gateways/pipelined-request-overtakes-replacement.md)
 - [Pipelined shift requests missed the deadline](gateways/pipelined-requests-miss-deadline.md)
 - [A partial list of revocations looked complete](gateways/revocation-list-incomplete.md)
+- [After a leader's crash, a site learned of a replaced shift's end a minute late](gateways/notice-waits-for-backlog.md)
 - [Two slow readers blocked a gateway's model downloads](gateways/slow-readers-block-model-downloads.md)
 - [A gateway sent STREAM frames above 1 MiB](gateways/fleet-stream-frame-exceeds-limit.md)
 - [An HTTP batch said `accepted` after the shift's revocation was acknowledged](gateways/http-batch-accepts-acknowledged-shift.md)
