@@ -89,6 +89,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [What a takeover costs](takeover-cost.md)
 - [What a handover costs](handover-cost.md)
 - [The tenth minute](aged-store.md)
+- [Queries that leave the leader its term](query-isolation.md)
 - [Routine operations on 200 million shifts](routine-operations.md)
 - [The busiest leader in batches](batch-roofline.md)
 - [Timeouts and curtailments in the compiled stage](compiled-commands.md)

@@ -13,7 +13,7 @@ From its first entry on, the new counter is booked and released like any other, 
 2. A thread counts the view into an empty state machine, with the kernels of the blocking count.
 3. The leader commits the difference in parts of 16 rows. The last part ends the count.
 
-No cursor is replicated, and the request path reads one more register only for site shares. A new leader starts again. Its difference is 0 for the rows that were already corrected, so nothing is added twice.
+No cursor is replicated, and the request path reads one more register only for site shares. A restarted replica starts again. Its difference is 0 for the rows that were already corrected, so nothing is added twice.
 
 | Until the count ends | Why |
 | --- | --- |
@@ -50,7 +50,16 @@ That run had 12 cores of an overloaded machine and 1,000 requests a second, so i
 - Eight random histories compare a region that gets its interfaces and share late with one that always had them, through cancellations, replacements, snapshots, restarts and changes of leader.
 - 90 seeds of `region-loss-counters` passed with every store taken as large. Half of them corrected a sink. That was before exports got their bound.
 
+## After an election
+
+Every replica now counts, since all find the same difference. Corrections are committed in the order of their keys, and each replica remembers the last key. A new leader omits the rows up to it.
+
+| Option | Result |
+| --- | --- |
+| Commit the partial sums with a cursor (only considered) | The view is of one entry, which a successor no longer has |
+| Count again if any correction was committed since the view (only considered) | The corrections of 18,000 site rows take over 20 s to commit, at one in 20 ms |
+| **Keep each replica's result** | No format changes. It costs the followers the same scan |
+
 ## Open
 
-- An election restarts the count. Followers could count too, since all replicas find the same difference.
 - After two days of the rated load, the count takes 10 to 30 minutes by calculation, and an import interface is closed for that long.

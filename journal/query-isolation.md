@@ -29,4 +29,7 @@ In one sample of 5 s, the loop was also in Python for 45% of the time, against [
 | **Count the loop's sleeps while it is in Python** | A wait for the GIL sleeps once in each switch interval, and a stop at most once. It costs four system calls for each return to Python |
 | A fixed rate of queries (considered) | A query's cost to the loop varies with the machine and the other threads |
 | Start queries only while the loop has idle time (considered) | A loop that is busy with requests would starve them, although they cost it little |
-| **Delay a query's start until the loop's share in Python is 25%** | A gateway has eight calls of each operator and role in progress, so this also slows the arrivals. The delay is at most 10 ms, since other work can exceed that share |
+| **Delay a query's start until the loop's share in Python is a third** | A gateway has eight calls of each operator and role in progress, so this also slows the arrivals. The delay is at most 10 ms, since other work can exceed that share |
+
+My first limits were 15% and 20 ms. A busy machine's loop exceeded that share without queries, and [each listing took several steps](bugs/sites/listing-takes-many-steps.md), so almost all listings failed.
+With a quarter, 2,055 listings failed during a promotion and its handback, some of them in the outage itself.

@@ -113,6 +113,8 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [The sink of an operator that had left took and billed shifts](limits/departed-owner-sink-stays-bookable.md)
 - [A withdrawal blocked another sender's document with the same mRID](limits/withdrawal-blocks-other-border.md)
 - [An archive with one mRID from two senders superseded itself](limits/archive-supersedes-itself.md)
+- [An election restarted the count for a new interface or site share](limits/election-restarts-count.md)
+- [Under a site share, snapshots deposed a leader](limits/site-share-snapshot-deposes-leader.md)
 
 ## Exports and event feeds
 
@@ -256,6 +258,7 @@ One damaged page or failed read cost a whole file or replica, or a disk read ran
 - [The repair of a corrupt page dropped `timeout` refusals](storage/page-repair-drops-timeout-refusals.md)
 - [After a few minutes away, a replica downloaded the whole store](storage/absent-replica-downloads-store.md)
 - [A backup and a recovery read the whole store more often than needed](storage/backup-repeats-verification.md)
+- [An encrypted backup made decisions late](storage/archive-delays-commits.md)
 
 ## Replication and failover
 
@@ -293,6 +296,8 @@ A timer was adapted to one fault and delayed the reaction to another, or a membe
 - [A leader that its clients could not reach kept leading](replication/unreachable-leader-keeps-leading.md)
 - [A region stops if its leader fails while a wiped replica refills](replication/wipe-then-leader-loss-stops-region.md)
 - [A group that stopped as a whole could hang until its watchdog](replication/stopping-group-awaits-fence.md)
+- [Failed calls deposed a leader](replication/failed-calls-depose-leader.md)
+- [A leader took its waits for the GIL for a slow machine](replication/gil-wait-moves-leadership.md)
 
 ## Gateways and HTTP
 
@@ -487,6 +492,10 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [Each binding limit takes a bank a little further below `min_kwh`](sites/limits-drain-bank.md)
 - [Regular `stored_kwh` reports switched a healthy bank off and on](sites/reports-idle-bank.md)
 - [One failed call idles a bank for the interval of a single run](sites/single-run-idles-bank.md)
+- [A slow listing closed its connection](sites/slow-listing-closes-connection.md)
+- [Each election made every site daemon list its shifts](sites/leader-change-makes-all-sites-list.md)
+- [Under load, a site's listing took up to ten steps](sites/listing-takes-many-steps.md)
+- [After a restart, each site's listing searched every file](sites/restart-loses-site-indexes.md)
 
 ## Importing history
 

@@ -67,7 +67,7 @@ async def test_failed_call_leaves_no_reference_cycle(monkeypatch, create_job):
 @pytest.mark.parametrize(
     ("python_seconds", "job_seconds", "expected_period_seconds"),
     [
-        pytest.param(0.001, 0.001, 0.004, id="short-jobs"),
+        pytest.param(0.001, 0.001, 0.003, id="short-jobs"),
         pytest.param(0.001, 0.1, 0.1, id="long-jobs"),
         pytest.param(0.09, 0.1, 0.11, id="loop-with-other-work"),
     ],

@@ -18,6 +18,7 @@ At 20 million shifts that began with a leader's restart, and at 200 million at o
   Failures fell from about 200 a second to between 20 and 56, but the elections stayed, and each makes every daemon list again. No check was violated.
   In a profile of 15 s, the query threads were mostly in `scan_groups`, and all three replicas spent about half of the time in maintenance, mostly building the missing indexes.
   So this is the state just after an upgrade. Next: repeat it once the indexes exist, and find why a leader loses its term.
-- **Only considered.** Keeping a connection that still answers pings. That changes the client's failover, which every call relies on.
+- **Later.** [The trace](../../query-isolation.md) found the causes of the elections, and [a slow call keeps its connection](slow-listing-closes-connection.md).
+- **Only considered at first.** Keeping a connection that still answers pings. That changes the client's failover, which every call relies on.
 - **Cost.** A site requests no shift until it has listed, so after three failures that can take two minutes instead of 30 s.
 - **Test.** `tests/site/test_shift_watch.py`

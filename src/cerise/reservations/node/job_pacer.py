@@ -12,7 +12,7 @@ from cerise.reservations.host import Result
 from cerise.transport.engine.python_timer import PythonTimer
 
 # Without queries, a leader's loop spends about 4% of its time in Python.
-_MAX_PYTHON_SHARE = 0.25
+_MAX_PYTHON_SHARE = 1 / 3
 # Other work can exceed that share for minutes, as in a curtailment or before an activation.
 _MAX_DELAY_SECONDS = 0.01
 
