@@ -40,8 +40,6 @@ _PULL_METHOD = 1
 _PUBLISH_METHOD = 2
 # Returns /status to the administrator. Roles add the methods after it.
 STATUS_METHOD = 3
-# The dashboard reads an aggregator's `action` through a gateway.
-_ACTION_ROLES = Role.AGGREGATOR, Role.GATEWAY
 _MEAN_PULL_INTERVAL_SECONDS = 15.0
 _RETRY_INTERVAL_SECONDS = 1.0
 _CALL_TIMEOUT_SECONDS = 10.0
@@ -283,7 +281,9 @@ class GossipService:
         index, buckets = index_revocations(alliance.revoked_tokens), []
         if theirs.revocation_digest != index.digest:
             buckets = index.list_differing_buckets(theirs.bucket_digests)
-        has_action = (self._context.node.role, connection.peer.role) == _ACTION_ROLES
+        # The dashboard reads an aggregator's `action` through a gateway.
+        is_aggregator = self._context.node.role is Role.AGGREGATOR
+        has_action = is_aggregator and connection.peer.role is Role.GATEWAY
         update = Update(
             self._context.manifest if is_behind else None,
             index.list_entries(buckets),
