@@ -12,7 +12,7 @@ From cluster version 7, the two groups decide disjoint ranges of ID times.
 
 - A leader gives such an answer only in an entry that it proposed under a *lease*: a reachable peer has echoed a time of this leader that is under 0.8 s old.
 - A peer echoes no group that it knows to be replaced, and a rebuild ends only after every peer knows that. So the old group's last lease ends within 0.8 s of that end.
-- The new group raises its admission floor to 1 s after that end. Until then it rejects unseen IDs with `rebuilding`, and afterwards the earlier ones are `expired`.
+- The new group raises its admission floor to 1 s after that end, [by the later of the two groups' clocks](bugs/recovery/time-goes-back-in-recovery.md). Until then it rejects unseen IDs with `rebuilding`, and afterwards the earlier ones are `expired`.
 
 A hold needs no lease: a vote, or the receipt of its timeout, proves that a peer still took the group for current after the request had arrived.
 

@@ -34,3 +34,13 @@ Only the chosen ones were built.
 
 ## Checks
 `tests/cluster/test_membership_states.py` runs the streams, both leases, a revocation and a recovery's plan with only a quorum of each region, in six states.
+
+Real processes ran these mixes once each. North and south each had a standby, and the script restarted south, wiped it unless it was promoted, exported, revoked a token, and looked up every accepted shift.
+It ran only the commands that a status or a message named.
+
+| North, south | Ended serving after |
+| --- | --- |
+| Promoted, and plain, learning, grown or moving; learning and moving; both grown | `region recover` for the wiped disks |
+| Grown or moving, and promoted; both promoted, beside a third region | `region recover` for the restarted standby |
+| Promoted and plain, beside a region that had not joined | `node resume` for the restart. `region recover` for the wiped disks, which asked for the join |
+| Both promoted, without a third region | A new command could prove no gateway's key until the lost replicas were started, as its error advised |

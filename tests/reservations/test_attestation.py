@@ -192,6 +192,32 @@ def test_forced_recovery_restores_attestations_and_held_energy(grid, lost_region
     check_energy(grid, (10, 0, 20))
 
 
+@pytest.mark.parametrize("lead_ms", [9000, 120_000])
+@pytest.mark.parametrize("delay_ms", [5000, 180_000])
+def test_restored_attestation_covers_no_revocation_that_was_restored_before_it(
+    grid, lead_ms, delay_ms
+):
+    """Case `old_attestation_frees_running_shift`. No region knows that central is ahead."""
+    north, central, south = grid.regions
+    book_hour(grid)
+    grid.time_ms += lead_ms
+    central.commit(changes=[create_change(AttestStopped, operator_index=0, site_index=None)])
+    grid.time_ms -= lead_ms
+    central.send_to(south)
+    grid.time_ms += 500
+    north.commit(changes=[create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=0, curtail=True)])
+    north.run_bulk_work()
+
+    force_recovery(central, None)
+    resend_records(grid, excluded=[south])
+    grid.time_ms += delay_ms
+    for _ in range(3):
+        resend_records(grid)
+
+    assert len(central.machine.lines.settings.trail.get_listing("attestations", DIRECTIONS[1])) == 1
+    assert get_reserved_kw(grid) == [60_000, 60_000]
+
+
 @shrink_store()
 def test_recovery_reruns_an_attestation_in_steps(grid):
     central = grid.regions[CENTRAL]

@@ -194,12 +194,13 @@ def test_lost_cancellation_replaces_a_termination_during_the_rebuild(entry_versi
     assert not any(response["flags"] & Flag.UNACKNOWLEDGED for response in north.revocations[-1:])
 
 
-def test_unacknowledged_revocation_is_restored_with_its_capacity(grid):
+def test_unacknowledged_revocation_is_restored_with_its_capacity(cluster_version, grid):
     north, central, _ = grid.regions
     snapshot = north.take_snapshot()
     book_running_shift(grid)
     curtail_line(north, NORTH_TO_CENTRAL, 0)
     exchange_later(grid)
+    interval = north.revocations[-1]["limiting_interval"] if cluster_version >= 7 else 0
     north.revocations.clear()
 
     force_recovery(north, snapshot)
@@ -207,7 +208,8 @@ def test_unacknowledged_revocation_is_restored_with_its_capacity(grid):
 
     (revocation,) = north.revocations
     assert revocation["flags"] & Flag.UNACKNOWLEDGED
-    assert revocation[["reason", "limiting_interval", "free_kw"]].item() == (Reason.CURTAILED, 0, 0)
+    expected = Reason.CURTAILED, interval, 0
+    assert revocation[["reason", "limiting_interval", "free_kw"]].item() == expected
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 10_000
     assert central.get_reserved_kw(CENTRAL_TO_SOUTH) == 10_000
 

@@ -51,6 +51,8 @@ class Kind(IntEnum):
     DEFER_RECOUNTS = 25
     PAIR_SHIFTS = 26
     CORRECT_USAGE = 27
+    # From version 7: send a TIME_LEAD.
+    SEND_LEAD = 28
     # From version 6, after a cold start: decide an earlier hold; append LINE_CHANGED to every
     # stream; end the cold start.
     DECIDE_HOLD = 29
@@ -99,6 +101,8 @@ class Kind(IntEnum):
     # From version 6, to any region: see `reservations/recovery/watermarks.py`.
     WATERMARK = 70
     RESEND_REQUEST = 71
+    # From version 7, to any region: see `reservations/recovery/time_leads.py`.
+    TIME_LEAD = 72
 
 
 class Status(IntEnum):

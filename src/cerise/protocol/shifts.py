@@ -485,7 +485,7 @@ class ShiftCodec:
             # Another group or an earlier copy may have booked the ID, so a new one is not safe.
             return "the region reaches no other and did nothing; retry later with the same id"
         interface = self._get_interface_name(response.validation_error)
-        # Only the source stores which limit it was, so its recovery loses that.
+        # A recovery loses the limit of a shift that ended before cluster version 7.
         is_limit_known = response.limiting_direction != NO_DIRECTION
         if response.reason in _LINE_REASONS and not is_limit_known:
             return "a line, interface or sink of the route did not admit the shift"

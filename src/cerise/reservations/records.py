@@ -99,6 +99,8 @@ WITNESSED_ROW_DTYPE = ROW_DTYPE[["counts_for_site"]]
 WITNESSED_ROW_DTYPE.names = ("witness_code",)
 NO_WITNESS_CODE = 2
 FIRST_WITNESS_CODE = 3
+# The `gateway_index` of another region's shift whose `tag` is its cause (`table/causes.py`).
+CAUSE_GATEWAY_INDEX = 254
 # The `status` of a row that is the event of an attestation (`transitions/attestation.py`).
 ATTESTATION_STATUS = 15
 
@@ -108,6 +110,7 @@ _MESSAGE_TAIL: Fields = [("reason", "u1"), ("route", "u1", (MAX_ROUTE_LENGTH,))]
 # A PREPARE has the time of its hold where OUTCOME_MESSAGE_DTYPE has `acceptance_offset_ms`.
 MESSAGE_DTYPE = np.dtype([*BOOKING_FIELDS, ("reserved", "u1", (5,)), *_MESSAGE_TAIL])
 # VOTE and REVOKE. They are about the line by which the route leaves the sender.
+# An ABORT with a cause has that in `granted_kw`, and the refusal's `free_kw`.
 REPLY_MESSAGE_DTYPE = np.dtype(
     [
         *KEY_FIELDS,
@@ -145,7 +148,8 @@ OPTIONS_MESSAGE_DTYPE = np.dtype(
         ("site_key", "<u4"),
         ("requested_power_kw", "<u4"),
         ("min_power_kw", "<u4"),
-        # This and `release_offset_ms` are those of REVOKED_ROW_DTYPE, or 0.
+        # This and `release_offset_ms` are those of REVOKED_ROW_DTYPE, or 0. For a refusal with a
+        # cause, the latter is its `free_kw`.
         ("attested_mask", "<u2"),
         ("kind", "u1"),
         # INHERITED_OUTCOME_FLAG, REPEATED_OUTCOME_FLAG and OVERLAP_FLAG.
@@ -160,7 +164,7 @@ OPTIONS_MESSAGE_DTYPE = np.dtype(
 INHERITED_OUTCOME_FLAG = 1
 # The receiver may already have counted the shift's termination in its totals.
 REPEATED_OUTCOME_FLAG = 2
-# The higher flags and the two start intervals are those of `pack_overlap`.
+# The higher flags and the two start intervals are those of `pack_overlap`, also for a cause.
 OVERLAP_FLAG = 4
 # TOTAL: one settlement total (`store/kernels/totals.py`).
 TOTAL_MESSAGE_DTYPE = np.dtype(
@@ -210,7 +214,10 @@ def convert_to_public(rows: Records, dtype: np.dtype[Any]) -> Records:
     """Return contiguous `rows` as RESPONSE_DTYPE or SHIFT_DTYPE records."""
     records = copy_prefixes(rows, dtype)
     records["reserved"] = remove_sinks(records["route"])
-    records["free_kw"][rows["status"] == Status.REVOKED] = 0
+    # A line's owner does not see which limit of another region has ended a shift.
+    has_cause = rows["gateway_index"] == CAUSE_GATEWAY_INDEX
+    records["tag"][has_cause] = records["gateway_index"][has_cause] = 0
+    records["free_kw"][has_cause | (rows["status"] == Status.REVOKED)] = 0
     records["limiting_interval"][rows["limiting_direction"] == NO_DIRECTION] = 0
     records["validation_error"] = records["limiting_interval"] >> LIMITING_INTERVAL_BITS
     records["limiting_interval"] &= LIMITING_INTERVAL_MASK

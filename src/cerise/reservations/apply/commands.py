@@ -18,6 +18,7 @@ from cerise.reservations.recovery.rebuilding import (
     resend_as_participant,
     resend_as_source,
 )
+from cerise.reservations.recovery.time_leads import send_lead
 from cerise.reservations.table.clock import compute_first_unfinished_interval
 from cerise.reservations.table.index import load_row
 from cerise.reservations.table.layout import State
@@ -69,6 +70,8 @@ def apply_commands(state: State, data: Bytes, kind: int, region: int) -> int:
             decide_confirmed_hold(state, key)
         elif kind == Kind.FINISH_RESEND:
             finish_resend(state, region)
+        elif kind == Kind.SEND_LEAD:
+            send_lead(state, key)
     return OK
 
 

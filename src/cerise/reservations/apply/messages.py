@@ -46,7 +46,9 @@ from cerise.reservations.recovery.rebuilding import (
     report_untimed_release,
     revoke_refused_shift,
 )
+from cerise.reservations.recovery.time_leads import apply_lead
 from cerise.reservations.recovery.watermarks import apply_resend_request, apply_watermark
+from cerise.reservations.table.causes import set_refusal_cause
 from cerise.reservations.table.clock import compute_first_unfinished_interval
 from cerise.reservations.table.index import find_live_row, insert_row, load_row
 from cerise.reservations.table.layout import State
@@ -179,6 +181,8 @@ def _apply_recovery_message(state: State, peer: int, message: Record, kind: int)
         apply_watermark(state, peer, message)
     elif kind == Kind.RESEND_REQUEST:
         apply_resend_request(state, peer, message)
+    elif kind == Kind.TIME_LEAD:
+        apply_lead(state, peer, message)
 
 
 @compile_subroutine
@@ -272,7 +276,8 @@ def _apply_decision(state: State, source: int, decision: Record) -> None:
             # The source has forgotten the shift or seen it finish, and so will not release it.
             set_status(state, shift, shift.status, 0)
         else:
-            shift.reason = decision.reason
+            shift.reason, refusal = decision.reason, view_as_reply(decision)
+            set_refusal_cause(state, shift, refusal.granted_kw + 0, refusal.free_kw + 0)
             set_status(state, shift, Status.REFUSED.value, 0)
     follow_inheritance(state, shift, 0)
 

@@ -19,6 +19,7 @@ from cerise.reservations.leader.cold.rows import ColdRows
 from cerise.reservations.leader.cold_start import ColdStart
 from cerise.reservations.leader.commands import CommandQueue
 from cerise.reservations.leader.commit_records import CommitRecords
+from cerise.reservations.leader.lead_monitor import LeadMonitor
 from cerise.reservations.leader.log_status import LogStatus
 from cerise.reservations.leader.peer_clocks import PeerClocks
 from cerise.reservations.leader.proposal import Proposer
@@ -70,7 +71,6 @@ class RegionLeader:
         self._host = host
         settings, now = alliance.topology.reservations, host.get_monotonic_seconds()
         self.peers = peers
-        self._peer_clocks = PeerClocks(machine.region, raft, peers)
         self._cold_rows = ColdRows(
             machine,
             raft,
@@ -89,6 +89,8 @@ class RegionLeader:
         self._slow_requests = SlowRequestLog(path.state, path.registers)
         self.status = status = LogStatus(machine, raft, host, peers, path.registers)
         self.commands = commands = CommandQueue(raft, path.registers)
+        lead_monitor = LeadMonitor(machine, status, commands)
+        self._peer_clocks = PeerClocks(machine.region, raft, peers, lead_monitor.record_peer_times)
         self.commit_records = CommitRecords(raft, machine, path.registers)
         self.cold_start = ColdStart(machine, peers, commands.submit_command)
         self.queries = QueryScheduler(host)

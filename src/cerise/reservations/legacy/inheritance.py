@@ -93,7 +93,7 @@ def count_inherited_vote(state: State, shift: Record, hop: int, vote: Record) ->
         return
     direction, interval = shift.limiting_direction + 0, shift.limiting_interval + 0
     acceptance_offset = shift.acceptance_offset_ms + 0
-    outcome = Outcome(acceptance_offset, 0, 0, power_kw, False, 0, NO_RELEASE_OFFSET, 0)
+    outcome = Outcome(acceptance_offset, 0, 0, power_kw, False, 0, NO_RELEASE_OFFSET, 0, 0)
     if merge_outcome(state, shift, outcome):
         set_limiting_line(shift, direction, interval, shift.free_kw + 0)
         state.registers[0].accepted_count += 1

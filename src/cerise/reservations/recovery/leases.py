@@ -5,7 +5,8 @@ No other region stores a refusal by the source's own line, or a rejection that i
 - A leader gives those answers only under a *lease*: some peer has echoed a time of this leader
   that is under LEASE_SECONDS old. A peer echoes no group that it knows to be replaced.
 - A rebuild needs every peer's current group, so their leases end within LEASE_SECONDS of its end.
-  The new group admits only the IDs from ADMISSION_DELAY_MS after that end.
+  The new group admits only the IDs from ADMISSION_DELAY_MS after that end, and after the old
+  group's time when a peer dropped it (`time_leads.py`).
 - That does not exclude an ID from a clock that is ahead. So the refusal of such an ID is answered
   only once another region has stored it (`transitions/witnesses.py`).
 

@@ -34,7 +34,7 @@ from cerise.config.version_rules import (
     resends_incrementally,
     takes_epochs_from_manifest,
 )
-from cerise.protocol.codes import Kind, Status
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Kind, Status
 from cerise.protocol.records import Records, copy_prefixes
 from cerise.reservations.legacy.unverified_terminations import send_unverified_terminations
 from cerise.reservations.records import BOOKING_DTYPE
@@ -346,6 +346,7 @@ class Recovery:
     def _finish_rebuild(self, time_ms: int) -> None:
         machine = self._machine
         close_loss(machine.registers)
+        machine.registers["first_report_ms"] = 0
         if machine.get_register("unverified_timestamp") != 0:
             rows = machine.select_own_shifts(1 << Status.CANCELLING | 1 << Status.REVOKED)
             send_unverified_terminations(machine.arrays, sort_current_rows(rows))
@@ -353,7 +354,9 @@ class Recovery:
         # Shifts in doubt and the entry's requests need the floors that the peers have reported.
         machine.advance_time(time_ms)
         if applies_version_7_rules(machine.entry_version):
+            # The timestamp has reached the old group's time (`time_leads.py`).
+            end_ms = machine.get_register("timestamp") >> TIMESTAMP_COUNTER_BITS
             machine.registers["admission_floor_ms"] = max(
-                machine.get_register("admission_floor_ms"), time_ms + ADMISSION_DELAY_MS
+                machine.get_register("admission_floor_ms"), end_ms + ADMISSION_DELAY_MS
             )
         self._finish_reports()

@@ -93,6 +93,7 @@ from cerise.reservations.transitions.late_terminations import find_late_row
 from cerise.reservations.transitions.merging import (
     Outcome,
     adopt_booking,
+    copy_refusal_cause,
     create_termination,
     has_other_booking,
     insert_lost_shift,
@@ -289,6 +290,7 @@ def apply_refusal_report(state: State, participant: int, report: Record) -> None
             shift.revision += 1
         if not is_in_doubt(shift) or has_other_booking(shift, report):
             return
+        copy_refusal_cause(state, shift, participant)
         refuse_shift(state, shift, report.reason + 0)
     elif get_id_time_ms(report) >= registers.refusal_floor_ms or is_from_witness(
         state, participant, report
@@ -296,6 +298,7 @@ def apply_refusal_report(state: State, participant: int, report: Record) -> None
         # No ABORT is sent, because a region of this route may hold another booking of the ID.
         shift = state.table.rows[insert_lost_shift(state, participant, report, registers.region)]
         shift.reason = report.reason
+        copy_refusal_cause(state, shift, participant)
         requested_kw = shift.requested_power_kw or shift.power_kw
         set_booking(state, shift, Status.REFUSED.value, 0, requested_kw + 0)
     else:

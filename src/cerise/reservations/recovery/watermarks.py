@@ -13,6 +13,7 @@ import numpy as np
 
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind
+from cerise.reservations.recovery.time_leads import adopt_time_bound, attach_time_bound
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record, clear_record
 from cerise.reservations.transitions.effects import finish_message, start_message
@@ -28,6 +29,8 @@ def _send_watermark(state: State, peer: int, kind: int, epoch: Any, timestamp: A
     message = start_message(state, peer)
     clear_record(message)
     message.kind, message.id_high, message.id_low = kind, timestamp, epoch
+    if kind == Kind.RESEND_REQUEST:
+        attach_time_bound(state, peer, message)
     finish_message(state, peer, message)
 
 
@@ -103,6 +106,7 @@ def request_resend(state: State, peer: int) -> None:
 @compile_cold_subroutine
 def apply_resend_request(state: State, peer: int, request: Record) -> None:
     registers = state.registers[0]
+    adopt_time_bound(state, peer, request)
     epoch, timestamp = np.int64(request.id_low), max(np.int64(request.id_high), 0)
     if epoch != state.outboxes.epochs[registers.region]:
         # The peer may have heard of lost entries, whose timestamps restored rows need not exceed.

@@ -630,8 +630,12 @@ class OwnedLines:
             self.settings = merge_report(self.settings, report)
         else:
             self.settings.merge_update(report)
-        # The lost log's clock may have been ahead. A declaration must cover no later revocation.
-        timestamp = self._register_array["log_time_ms"].item() - 1 << TIMESTAMP_COUNTER_BITS
+        # The lost log's clock may have been ahead. A declaration must cover no later revocation,
+        # also among the rows that another peer has already restored.
+        first_report_ms, log_time_ms = self._register_array[
+            ["first_report_ms", "log_time_ms"]
+        ].item()
+        timestamp = (first_report_ms or log_time_ms) - 1 << TIMESTAMP_COUNTER_BITS
         for record in list(self.records.values()):
             is_declaration = isinstance(record.change, AcknowledgeSite | AttestStopped)
             if is_declaration and record.timestamp > timestamp:

@@ -109,6 +109,11 @@ REGISTERS_DTYPE = np.dtype(
         ("site_recount_number", "<i8"),
         # The latest epoch after whose rebuild the leader has paired all replacements.
         ("paired_epoch", "<i8"),
+        # By peer: this region's lead over it, and its lead over this (`recovery/time_leads.py`).
+        ("sent_leads_ms", "<i8", (MAX_REGION_COUNT,)),
+        ("received_leads_ms", "<i8", (MAX_REGION_COUNT,)),
+        # No row that the present rebuild has restored has an earlier timestamp. Otherwise 0.
+        ("first_report_ms", "<i8"),
     ]
 )
 VERSION_5_REGISTER_COUNT = REGISTERS_DTYPE.fields["max_vote_delay_ms"][1] // 8  # type: ignore[index]

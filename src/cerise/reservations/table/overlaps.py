@@ -98,21 +98,20 @@ def measure_row_overlap(state: State, replaced: Record, replacement: Record) -> 
 
 
 @compile_cold_subroutine
-def pack_overlap(options: Record, shift: Record) -> None:
-    """Put the overlap of `shift` into its OPTIONS message, in place of the two start intervals.
+def pack_overlap(options: Record, shift: Record, overlap: Any) -> None:
+    """Put `overlap` into the OPTIONS message of `shift`, in place of the two start intervals.
 
     Those become distances from the granted start. With the window they are four digits, or 37 bits.
+    A cause (`causes.py`) travels as an overlap without a window.
     """
-    row, start, digits = _view_as_overlap(shift), np.int64(shift.start_interval), 0
+    start, digits = np.int64(shift.start_interval), 0
     if is_flexible(shift):
         digits = (start - shift.earliest_start_interval) * _RADIX
         digits += shift.latest_start_interval - start
-    digits = digits * OVERLAP_WINDOW_LIMIT + row.overlap_window
+    digits = digits * OVERLAP_WINDOW_LIMIT + (overlap >> 32)
     options.outcome_flags |= OVERLAP_FLAG | digits >> 32 << _FLAG_BIT_COUNT
-    options.earliest_start_interval, options.latest_start_interval = (
-        digits & _LOW_MASK,
-        row.overlap_kw,
-    )
+    options.earliest_start_interval = digits & _LOW_MASK
+    options.latest_start_interval = overlap & _LOW_MASK
 
 
 @compile_subroutine
@@ -123,10 +122,12 @@ def _get_digits(options: Record) -> Any:
 
 
 @compile_subroutine
-def unpack_overlap(options: Record) -> Any:
+def unpack_overlap(options: Record) -> tuple[Any, Any]:
+    """Return the overlap and the cause in `options`, of which at least one is 0."""
     if not options.outcome_flags & OVERLAP_FLAG:
-        return 0
-    return _get_digits(options) % OVERLAP_WINDOW_LIMIT << 32 | options.latest_start_interval
+        return 0, 0
+    window, value = _get_digits(options) % OVERLAP_WINDOW_LIMIT, options.latest_start_interval + 0
+    return (window << 32 | value, 0) if window != 0 else (0, value)
 
 
 @compile_subroutine

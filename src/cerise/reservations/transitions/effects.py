@@ -20,6 +20,7 @@ from cerise.reservations.records import (
     REPEATED_OUTCOME_FLAG,
     REPLY_MESSAGE_DTYPE,
 )
+from cerise.reservations.table.causes import encode_cause, get_cause
 from cerise.reservations.table.index import initialize_shift
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import (
@@ -31,7 +32,7 @@ from cerise.reservations.table.memory import (
     mix_word,
     prefetch_record,
 )
-from cerise.reservations.table.overlaps import has_overlap, pack_overlap
+from cerise.reservations.table.overlaps import get_overlap, has_overlap, pack_overlap
 from cerise.reservations.table.shifts import (
     count_hops,
     get_attested_mask,
@@ -151,7 +152,8 @@ def start_shift_message(state: State, peer: int, shift: Record, kind: int, flags
     attested_mask = get_attested_mask(shift)
     has_release_state = attested_mask != 0 or (has_release_offset(shift) and not is_holding(shift))
     has_options = is_flexible(shift) and kind != Kind.COMMIT and kind != Kind.ABORT
-    if has_release_state or has_options or outcome_flags != 0 or has_overlap(shift):
+    packed_value = 0 if kind == Kind.ABORT else get_overlap(shift) | get_cause(state, shift)
+    if has_release_state or has_options or outcome_flags != 0 or packed_value != 0:
         message = start_message(state, peer)
         clear_record(message)
         message.kind = Kind.OPTIONS.value
@@ -159,15 +161,21 @@ def start_shift_message(state: State, peer: int, shift: Record, kind: int, flags
         options = _view_as_options(message)
         copy_options(options, shift)
         options.outcome_flags = outcome_flags
-        if has_overlap(shift):
-            pack_overlap(options, shift)
+        if packed_value != 0:
+            pack_overlap(options, shift, packed_value)
         if has_release_state:
             options.attested_mask = attested_mask
             options.release_offset_ms = view_as_revoked(shift).release_offset_ms
+        elif packed_value != 0 and shift.status == Status.REFUSED:
+            options.release_offset_ms = shift.free_kw
         finish_message(state, peer, message)
     message = start_message_about(state, peer, shift, kind, shift.reason + 0)
     if kind != Kind.PREPARE and kind != Kind.ABORT:
         attach_times(view_as_outcome(message), shift)
+    elif kind == Kind.ABORT and encode_cause(state, shift) != 0:
+        # An OPTIONS message would add a third to the traffic of a refusal.
+        refusal = view_as_reply(message)
+        refusal.granted_kw, refusal.free_kw = encode_cause(state, shift), shift.free_kw
     if kind == Kind.PREPARE or kind == Kind.REPORT_HOLD:
         view_as_outcome(message).acceptance_offset_ms = get_hold_offset(state, shift)
     return message

@@ -19,6 +19,7 @@ from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.reservations.capacity.ledger import set_booking, set_status, take_timestamp
 from cerise.reservations.records import NO_RELEASE_OFFSET, OVERLAP_FLAG
+from cerise.reservations.table.causes import get_cause, set_cause, set_refusal_cause
 from cerise.reservations.table.index import StoreCall, call_store, find_live_row, insert_row
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record, get_address
@@ -82,12 +83,15 @@ class Outcome(NamedTuple):
     release_offset_ms: Any
     # That of the termination (`table/overlaps.py`), or 0.
     overlap: Any
+    # Likewise its cause (`table/causes.py`).
+    cause: Any
 
 
 @compile_subroutine
 def create_termination(termination_offset: Any, reason: Any, overlap: Any) -> Outcome:
     """Return the outcome of a revocation that is not acknowledged."""
-    return Outcome(0, np.int64(termination_offset), reason, 0, False, 0, NO_RELEASE_OFFSET, overlap)
+    offset = np.int64(termination_offset)
+    return Outcome(0, offset, reason, 0, False, 0, NO_RELEASE_OFFSET, overlap, 0)
 
 
 @compile_subroutine
@@ -95,6 +99,7 @@ def read_outcome(state: State, peer: int, message: Record) -> Outcome:
     record, options = view_as_outcome(message), state.outboxes.received_options[peer]
     is_released = get_message_kind(record) in _RELEASING_KINDS
     default_offset = max(record.termination_offset_ms + 0, 1) if is_released else NO_RELEASE_OFFSET
+    overlap, cause = unpack_overlap(options)
     return Outcome(
         get_reported_acceptance(record),
         record.termination_offset_ms + 0,
@@ -103,8 +108,16 @@ def read_outcome(state: State, peer: int, message: Record) -> Outcome:
         is_released,
         options.attested_mask + 0,
         options.release_offset_ms + 0 or default_offset,
-        unpack_overlap(options),
+        overlap,
+        cause,
     )
+
+
+@compile_cold_subroutine
+def copy_refusal_cause(state: State, shift: Record, peer: int) -> None:
+    """Give `shift` the cause of the refusal that `peer` has just sent with an OPTIONS message."""
+    options = state.outboxes.received_options[peer]
+    set_refusal_cause(state, shift, unpack_overlap(options)[1], options.release_offset_ms + 0)
 
 
 @compile_subroutine
@@ -300,6 +313,7 @@ def _merge_transitions(state: State, shift: Record, outcome: Outcome, adds: _Add
     termination_offset = (
         outcome.termination_offset_ms if adds.termination else get_termination_offset(shift)
     )
+    cause = outcome.cause if adds.termination else get_cause(state, shift)
     has_new_termination = _supersede_counted_row(state, shift, adds)
     set_overlap(shift, 0)
     if adds.acceptance:
@@ -308,12 +322,15 @@ def _merge_transitions(state: State, shift: Record, outcome: Outcome, adds: _Add
         shift.decided_timestamp = take_timestamp(state)
     if adds.termination:
         shift.reason = outcome.reason
-        is_unaccepted = outcome.is_released and outcome.power_kw != 0 and not was_accepted(shift)
-        if is_unaccepted and applies_version_7_rules(state.registers[0].entry_version):
-            # A participant's own grant would otherwise replace the answered power in a recovery.
-            power_kw = outcome.power_kw if is_flexible(shift) else power_kw
+    is_unaccepted = is_flexible(shift) and outcome.power_kw != 0 and not was_accepted(shift)
+    # Until its release a region books the shift's power, which therefore must not rise.
+    may_adopt = outcome.is_released or (is_holding(shift) and outcome.power_kw < power_kw)
+    if is_unaccepted and may_adopt and applies_version_7_rules(state.registers[0].entry_version):
+        # A participant's own grant would otherwise replace the answered power in a recovery.
+        power_kw = outcome.power_kw
     if has_new_termination:
         _set_termination_time(state, shift, termination_offset)
+        set_cause(state, shift, cause)
     set_overlap(shift, outcome.overlap if adds.termination or adds.overlap else overlap)
     return power_kw
 

@@ -27,7 +27,12 @@ from cerise.reservations.table.shifts import (
 )
 from cerise.reservations.transitions.effects import send_shift
 from cerise.reservations.transitions.holds import get_restoring_mask
-from cerise.reservations.transitions.merging import insert_lost_shift, merge_outcome, read_outcome
+from cerise.reservations.transitions.merging import (
+    copy_refusal_cause,
+    insert_lost_shift,
+    merge_outcome,
+    read_outcome,
+)
 from cerise.reservations.transitions.protection import (
     WITNESS_INDEX,
     add_outcome,
@@ -127,6 +132,7 @@ def apply_witness_message(state: State, source: int, message: Record) -> None:
         merge_outcome(state, shift, outcome)
     elif shift.status == Status.PENDING:
         shift.reason = outcome.reason
+        copy_refusal_cause(state, shift, source)
         set_status(state, shift, Status.REFUSED.value, 0)
     _set_witness(shift, state.registers[0].region)
 

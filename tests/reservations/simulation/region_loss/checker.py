@@ -150,6 +150,11 @@ class Checker:
     def _compare_answers(self, shift, earlier, later):
         """Return how `later` contradicts `earlier`, or None."""
         may_be_lost = self._faults.is_lost(earlier.group) and earlier.group is not later.group
+        if earlier.limit and (earlier.status, earlier.reason) == (later.status, later.reason):
+            self._counts["restored_limits"] += may_be_lost and later.limit == earlier.limit
+            # A revocation that only its site got may be decided again, for another limit.
+            if later.limit is None and earlier.status in (Status.REFUSED, Status.REVOKED):
+                return "a cause is lost"
         if _is_expired(earlier):
             # That refusal has no record.
             if not (_is_expired(later) or _is_missing(later) or may_be_lost):

@@ -123,6 +123,7 @@ class Gateway:
                 self._finish_request(tag, answer)
 
     def _create_answer(self, response, sent_seconds, kind):
+        limit = response[["limiting_direction", "limiting_interval", "free_kw"]].item()
         return Answer(
             sent_seconds,
             self._simulation.now,
@@ -133,5 +134,6 @@ class Gateway:
             response[["power_kw", "start_interval", "destination"]].item(),
             tuple(each for each in response["route"].tolist() if each != NO_DIRECTION),
             response["validation_error"].item(),
+            limit if limit[0] != NO_DIRECTION and limit[1] != 0 else None,
             kind,
         )

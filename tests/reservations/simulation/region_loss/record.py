@@ -27,6 +27,8 @@ class Answer(NamedTuple):
     route: tuple
     # The interface or sink that a refusal or revocation names, or 0.
     limiting_counter: int
+    # (direction, interval, free_kw) of that limit, or None.
+    limit: tuple | None
     # That of the request. A pushed revocation has none.
     kind: Kind | None
 

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from cerise.jit import compile_cold_subroutine, compile_kernel, compile_subroutine
 from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
 from cerise.protocol.records import Records
-from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.records import CAUSE_GATEWAY_INDEX, ROW_DTYPE
 from cerise.reservations.store.kernels.page_cache import (
     PageCache,
     load_page,
@@ -170,7 +170,8 @@ def gather_rows(rows: Records, order: Words, keys: Words, digest_seed: int) -> R
         output[index] = rows[row_indexes[index]]
         row = output[index]
         # The request that awaited the row has long been repeated, so no gateway is answered.
-        row.tag, row.gateway_index = row.tag * has_overlap(row), 255
+        if row.gateway_index != CAUSE_GATEWAY_INDEX:
+            row.tag, row.gateway_index = row.tag * has_overlap(row), 255
         keys[index] = compute_digest(digest_seed, row) << _INDEX_BITS | index
     return output
 
