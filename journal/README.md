@@ -144,6 +144,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Raft's steady state in kernels](raft-kernels.md)
 - [Elections on starved cores](overload-elections.md)
 - [A standby in another region](standby.md)
+- [One derivation of a region's members](region-membership.md)
 - [A review of the consensus and trust rules of 0.5](consensus-review-0.5.md)
 
 ## Training and privacy

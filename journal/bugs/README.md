@@ -202,7 +202,9 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [After retention was raised, a recovered region refused an ID that it had settled](recovery/raised-retention-refuses-accepted-shift.md)
 - [A recovery turned a final refusal into an acceptance](recovery/recovery-accepts-refused-shift.md)
 - [A recovery decided a refused ID from a fast clock again](recovery/refusal-of-future-id-is-lost.md)
-- [A recovery drops the line and interval of a revocation](recovery/recovery-changes-revocation-cause.md)
+- [A recovery dropped the line and interval of a refusal or revocation](recovery/recovery-changes-revocation-cause.md)
+- [A recovery changed the power of a flexible shift that was revoked before its acceptance](recovery/recovery-changes-revoked-power.md)
+- [After a recovery on slower clocks, a line was overloaded, a refused ID accepted, and events skipped](recovery/time-goes-back-in-recovery.md)
 - [A recovery turned a revoked shift back into an accepted one](recovery/recovery-undoes-revocation.md)
 - [A replaced group refused an ID that its successor had accepted](recovery/replaced-group-refuses-accepted-shift.md)
 - [Two replaced groups that hear each other kept refusing and accepting (open after a false declaration)](recovery/replaced-groups-grant-each-other-leases.md)

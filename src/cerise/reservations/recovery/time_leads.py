@@ -30,7 +30,7 @@ _UNKNOWN_LEAD_MS = 2 * MAX_LEAD_MS
 @compile_cold_subroutine
 def send_lead(state: State, key: Record) -> None:
     """Apply a SEND_LEAD. Its `site_key` is the peer, and its `id_low` the lead plus MAX_LEAD_MS."""
-    peer = np.int64(key.site_key)
+    peer = key.site_key + 0
     state.registers[0].sent_leads_ms[peer] = np.int64(key.id_low) - MAX_LEAD_MS
     message = start_message(state, peer)
     clear_record(message)
