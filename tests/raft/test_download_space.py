@@ -79,6 +79,29 @@ def test_follower_rejoins_on_a_disk_that_holds_one_store(store_count):
     scenario.check_progress()
 
 
+def test_follower_that_would_keep_its_store_deletes_it_after_its_other_files():
+    scenario = create_scenario()
+    _, follower, _ = scenario.list_nodes_leader_first()
+    outdate_members(scenario, [follower], 1.6 * STORE_BYTES)
+    write_file = follower.disk.write_file
+
+    def combine_snapshots(stored, offered):
+        return offered._replace(file_names=(*offered.file_names[:-1], stored.file_names[-1]))
+
+    def write_once_incomplete(name, offset, data):
+        if "ledger" in name and follower.raft.has_complete_state:
+            raise OSError(errno.ENOSPC, "no space left on device", name)
+        write_file(name, offset, data)
+
+    follower.raft.snapshot_store.combine_snapshots = combine_snapshots
+    follower.disk.write_file = write_once_incomplete
+
+    scenario.network.heal()
+    scenario.run_until(lambda: follower.raft.get_status().installed_snapshot_count)
+
+    assert f"store-{follower.slot}" not in follower.files
+
+
 def test_follower_deletes_a_quarantined_store_to_rejoin():
     scenario = create_scenario()
     _, follower, _ = scenario.list_nodes_leader_first()

@@ -11,6 +11,7 @@ from cerise.raft.core.messages import (
     CHUNK_BYTES,
     ChunkRequest,
     ChunkResponse,
+    FileInfo,
     LogPosition,
     SnapshotMetadata,
     SnapshotOffer,
@@ -79,7 +80,8 @@ class SnapshotManager:
         self._download: Download | None = None
         # When each member has last offered its snapshot, which shows that it lacks no file.
         self._offer_time_by_slot: dict[int, float] = {}
-        self._has_deleted_store = False
+        # The stored snapshot's files that were deleted to make room for a download.
+        self._deleted_files: set[FileInfo] = set()
         self._offer_time = 0.0
         self._transfer_time = self._probe_time = float("-inf")
         self.snapshot_index = 0
@@ -93,7 +95,7 @@ class SnapshotManager:
 
     @property
     def can_replace(self) -> bool:
-        return self.is_incomplete and not (self.is_installing or self._has_deleted_store)
+        return self.is_incomplete and not (self.is_installing or self._deleted_files)
 
     def install_repaired_snapshot(self, snapshot: Snapshot) -> None:
         self.cancel_download()
@@ -306,8 +308,8 @@ class SnapshotManager:
             self.cancel_download()
             return
         # Without `can_request_offer`, a crash before the installation would cost the log too.
-        may_delete = self._store.can_request_offer and not self._has_deleted_store
-        if may_delete and (shortage := download.shortage) and self._is_recent(shortage.time):
+        shortage = download.shortage
+        if self._store.can_request_offer and shortage and self._is_recent(shortage.time):
             self._make_room(download, shortage)
         download.advance()
         if download.is_complete and download.metadata is not None:
@@ -332,7 +334,8 @@ class SnapshotManager:
         """
         state, stored = self._state, self._stored
         files = set(stored.metadata.files[1:] if stored else ()) - set(shortage.metadata.files)
-        if stored is not None and sum(x.size for x in files) < shortage.unwritten_bytes:
+        files -= self._deleted_files
+        if stored is not None and sum(x.size for x in files) < max(shortage.unwritten_bytes, 1):
             return
         retry_seconds = state.options.transfer_retry_seconds
         if state.now - self._probe_time >= retry_seconds:
@@ -348,7 +351,8 @@ class SnapshotManager:
                 self._run_cleanup(self._store.files.delete_quarantined_files)
                 return
             _logger.warning("disk full; deleting the stored snapshot to download the leader's")
-            self.is_incomplete = self._has_deleted_store = True
+            self.is_incomplete = True
+            self._deleted_files |= files
             self._run_cleanup(partial(self._store.delete_files, sorted(x.name for x in files)))
 
     def cancel_download(self) -> None:
@@ -370,7 +374,8 @@ class SnapshotManager:
             return
         stored, snapshot = result
         self.installed_count += 1
-        self.is_incomplete = self._has_deleted_store = False
+        self.is_incomplete = False
+        self._deleted_files.clear()
         self._pending = None
         self._state.log.attach_snapshot(stored.metadata.position)
         raise_commit_index(self._state, snapshot.log_index)
