@@ -23,3 +23,19 @@ def test_files_follow_the_retained_models(tmp_path):
         retained = set(contents[: round_number + 1][-RETAINED_MODEL_COUNT:])
         assert all(store.read_earlier_file(compute_digest(each)) == each for each in retained)
         assert len(list(tmp_path.glob("earlier-models/*"))) == max(0, len(retained) - 2)
+
+
+def test_earlier_models_are_released_while_the_disk_is_low(tmp_path):
+    has_free_disk = True
+    store = ModelStore(tmp_path, lambda: has_free_disk)
+    for round_number in range(5):
+        save_model(store, round_number, b"model %d" % round_number)
+
+    has_free_disk, file_counts = False, []
+    for round_number in range(5, 9):
+        save_model(store, round_number, b"model %d" % round_number)
+        file_counts.append(len(list(tmp_path.glob("earlier-models/*"))))
+
+    assert file_counts == [2, 1, 0, 0]
+    for data in (b"model 7", b"model 8"):
+        assert store.read_earlier_file(compute_digest(data)) == data

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from cerise.rounds.operator.restart_rule import RestartRule
+from cerise.rounds.quorum import is_roster_quorum
 from tests.rounds.scripted_aggregator import OPERATORS, ROSTER, SIGNERS, ScriptedAggregator
 from tests.rounds.scripts import (
     ROUND,
@@ -240,6 +241,25 @@ def test_quorum_of_other_members_confirms_a_restart_after_an_endorsement_of_vers
     """Case `known_restart_waits_for_absent_members`."""
     assert is_restart_permitted(tmp_path, member_count, required_count, endorsement_version)
     assert not is_restart_permitted(tmp_path, member_count, required_count - 1, endorsement_version)
+
+
+@pytest.mark.parametrize("member_count", range(15, 33))
+def test_one_attester_fewer_can_share_only_dishonest_operators_with_a_round(member_count) -> None:
+    """The reason for the expected failure below. Operator 0 has restarted with an old disk."""
+    members = tuple(range(member_count))
+    roster = dataclasses.replace(ROSTER, active_indexes=members)
+    quorum = next(count for count in members if is_roster_quorum(members[:count], roster, 7))
+    attesters = set(members[1:quorum])
+    endorsers = {0, 1, 2, 3, 4, *members[quorum:]}
+    if member_count % 2 == 0:
+        # The old disk and the honest attesters lack the manifest that added one operator.
+        endorsers.add(member_count)
+        roster = dataclasses.replace(
+            roster, active_indexes=(*members, member_count), earlier_rosters=(members,)
+        )
+
+    assert is_roster_quorum(endorsers, roster, 7)
+    assert attesters & endorsers == {1, 2, 3, 4}
 
 
 @pytest.mark.xfail(

@@ -16,5 +16,5 @@ waits only 2 s, in which the running operators find it. Four dishonest operators
 
 **Tests.** `tests/rounds/simulation/test_key_grace.py`, and the two tests of the grace period in `tests/rounds/keys/test_epochs.py`.
 
-**Cost and limits.** One more field in a poll. A leader must still last for 2 s and one attempt. Exclusions are still in the leader's memory, so a holder that deliberately falls silent
-in every attempt costs each new leader one or two phase timeouts.
+**Cost and limits.** One more field in a poll. A leader must still last for 2 s and one attempt. Exclusions were still in the leader's memory, which was
+[a bug of its own](leader-change-forgets-suspects.md).

@@ -90,6 +90,14 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
         """Whether the encryption hides an update."""
         return self.parameter_set == "secure"
 
+    def get_max_holder_count(self) -> int:
+        """Return the most key holders whose flooding noise covers the model."""
+        if self.layout != "direct" or not self.is_secure:
+            return MAX_HOLDER_COUNT
+        limits = _MAX_DIRECT_WIDTH_BY_HOLDER_COUNT.items()
+        counts = (count for count, max_width in limits if self.hidden_width <= max_width)
+        return max(counts, default=COMMITTEE_SIZE - 1)
+
     def check_operator_count(self, operator_count: int) -> None:
         """Raise InputError if enabled training cannot run with `operator_count` operators."""
         if not THRESHOLD <= operator_count <= MAX_TRAINING_OPERATOR_COUNT:

@@ -6,6 +6,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec.structs import replace
 
 from cerise.config.alliance import NEVER_TRAINED_ROUND, Alliance
+from cerise.config.training import MAX_HOLDER_COUNT
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.rounds.signing import Roster, Signer
 
 if TYPE_CHECKING:
@@ -21,12 +23,17 @@ def create_roster(alliance: Alliance) -> Roster:
     }
     operators = alliance.topology.operators
     active_indexes = tuple(index for index in public_keys if operators[index].is_trainer)
+    max_holder_count = MAX_HOLDER_COUNT
+    if applies_version_7_rules(alliance.active_version):
+        # The topology's check counts every trainer, including those that have not joined yet.
+        max_holder_count = alliance.topology.training.get_max_holder_count()
     return Roster(
         alliance.cluster_id,
         public_keys,
         active_indexes,
         alliance.departure_rounds,
         alliance.earlier_rosters,
+        max_holder_count,
     )
 
 

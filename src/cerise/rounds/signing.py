@@ -12,6 +12,7 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from cerise.config.training import MAX_HOLDER_COUNT
 from cerise.config.training import THRESHOLD as THRESHOLD
 from cerise.errors import CeriseError
 
@@ -82,6 +83,8 @@ class Roster:
     departure_rounds: Mapping[int, int] = field(default_factory=dict)
     # The `active_indexes` of earlier manifests, oldest first. An operator may still have any one.
     earlier_rosters: tuple[tuple[int, ...], ...] = ()
+    # With more current members than this, a committee holds the key.
+    max_holder_count: int = MAX_HOLDER_COUNT
 
     def is_signature_valid(self, operator_index: int, payload: bytes, signature: bytes) -> bool:
         """Return whether the operator, current or former, signed `payload`."""

@@ -6,6 +6,8 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
+from cerise.config.training import MAX_HOLDER_COUNT
 from cerise.crypto import KeyShare
 from cerise.rounds.keys import EpochCertificate, KeyManager, KeyRelay
 from cerise.rounds.signing import Roster, Signer
@@ -27,6 +29,7 @@ class KeyNetwork:
         self.signers = {i: Signer("test", i, Ed25519PrivateKey.generate()) for i in range(32)}
         self.now_seconds = 0.0
         self.loss_rate = 0.0
+        self.version = MAX_CLUSTER_VERSION
         self.paused: set[int] = set()
         self.log: list[EpochCertificate] = []
         self.transcript: list[bytes] = []
@@ -36,10 +39,10 @@ class KeyNetwork:
     def current_round(self) -> int:
         return int(self.now_seconds // ROUND_SECONDS)
 
-    def set_members(self, members: Iterable[int]) -> None:
+    def set_members(self, members: Iterable[int], max_holder_count: int = MAX_HOLDER_COUNT) -> None:
         """Restart every process with a new roster."""
         public_keys = {i: signer.private_key.public_key() for i, signer in self.signers.items()}
-        self.roster = Roster("test", public_keys, tuple(members))
+        self.roster = Roster("test", public_keys, tuple(members), max_holder_count=max_holder_count)
         self.managers: dict[int, KeyManager] = {}
         for operator_index in self.roster.active_indexes:
             self.restart_operator(operator_index)
@@ -62,6 +65,7 @@ class KeyNetwork:
             grace_seconds=GRACE_SECONDS,
             rotation_round_count=ROTATION_ROUND_COUNT,
             phase_timeout_seconds=PHASE_TIMEOUT_SECONDS,
+            version=self.version,
         )
 
     def send_request(self, operator_index: int, request: bytes) -> bytes:

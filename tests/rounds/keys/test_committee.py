@@ -104,3 +104,14 @@ def test_member_gets_no_share_of_a_key_that_former_members_certify(tmp_path, mem
     manager.handle_reply(encode_record(KeyReply(certificate=certificate)), 200)
 
     assert manager.get_key_share(200) is None
+
+
+def test_lower_holder_limit_replaces_the_key_of_all_members_by_that_of_a_committee(tmp_path):
+    network = KeyNetwork(tmp_path, 15)
+    assert len(network.wait_for_epoch(1).public_key.holders) == 15
+
+    network.set_members(range(15), max_holder_count=14)
+    public_key = network.wait_for_epoch(2).public_key
+
+    assert (len(public_key.holders), public_key.members) == (14, tuple(range(15)))
+    assert len(network.get_key_shares(1)) == 15

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import gc
+import sys
 import tempfile
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -87,6 +88,7 @@ class SimulatedAlliance:
         self.link_by_names: dict[tuple[str, str], SimulatedLink] = {}
         self.status_callback_by_name: dict[str, Callable[[], dict[str, object]]] = {}
         self.log_lines: deque[str] = deque(maxlen=_REPORTED_LOG_LINE_COUNT)
+        self.raises_round_errors = True
         # Covers the time, the sender and the bytes of every call and reply.
         self.traffic_hash = blake3()
         self.checker = PromiseChecker(simulation, self.manifest)
@@ -131,6 +133,9 @@ class SimulatedAlliance:
     def record_log_event(self, _logger: object, _level: str, event: dict[str, Any]) -> None:
         name = asyncio.get_running_loop().machine.name if asyncio._get_running_loop() else "raft"
         self.log_lines.append(f"{self.simulation.now:.3f} {name} {event}")
+        if event["event"] == "round failed" and self.raises_round_errors:
+            # An operator survives the error, but no simulated fault may cause one.
+            raise sys.exception()
         raise structlog.DropEvent
 
     def stop_processes(self) -> None:

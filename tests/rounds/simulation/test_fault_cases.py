@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from cerise.errors import UnavailableError
+from cerise.errors import InputError, UnavailableError
 from cerise.learning.history.store import HistoryStore
 from cerise.learning.synthetic import generate_history
 from cerise.rounds.aggregator import admission
@@ -109,6 +109,24 @@ def test_restart_deletes_the_file_of_an_interrupted_write() -> None:
         alliance.simulation.run_for(0.1)
 
         assert not path.exists()
+
+
+@pytest.mark.parametrize("error_type", [InputError, KeyError])
+def test_error_outside_the_steps_costs_only_its_round(monkeypatch, error_type) -> None:
+    create_cipher = process.RoundCipher
+
+    def fail_in_round_1(public_key, update_format, round_number, parent_digest):
+        if round_number == 1:
+            raise error_type("no cipher")
+        return create_cipher(public_key, update_format, round_number, parent_digest)
+
+    monkeypatch.setattr(process, "RoundCipher", fail_in_round_1)
+    with simulate_alliance(0, 3, 10) as alliance:
+        alliance.raises_round_errors = False
+
+        wait_for_model(alliance)
+
+        assert alliance.checker.outcome_by_round[1].phase == "aborted"
 
 
 def test_exception_in_one_trainer_costs_only_its_update(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -65,7 +65,7 @@ class Attempt:
 
     def is_settled(self) -> bool:
         """Return whether every holder has posted in this phase, complained or failed."""
-        return not self._list_silent_holders()
+        return not self.list_silent_holders()
 
     def create_certificate(self) -> bytes | None:
         """Return the encoded certificate if `THRESHOLD` holders signed the same result."""
@@ -86,7 +86,7 @@ class Attempt:
             suspect for suspects in self._suspects_by_accuser.values() for suspect in suspects
         )
         accused = {s for s, count in accusation_counts.items() if count > MAX_DISHONEST_COUNT}
-        if culprits := self._list_silent_holders() | self._failed_holders | accused:
+        if culprits := self.list_silent_holders() | self._failed_holders | accused:
             return culprits
         # With few complaints, the accusers are as likely to be at fault as those they name.
         if len(self._suspects_by_accuser) <= MAX_DISHONEST_COUNT:
@@ -95,7 +95,8 @@ class Attempt:
                 return set(self._suspects_by_accuser)
         return culprits
 
-    def _list_silent_holders(self) -> set[int]:
+    def list_silent_holders(self) -> set[int]:
+        """Return the holders for which this phase still waits."""
         return set(self.holders) - {*self._posts, *self._suspects_by_accuser, *self._failed_holders}
 
     def _record_post(self, operator_index: int, progress: Progress) -> None:

@@ -51,6 +51,7 @@ class KeyManager:
         self.poll_interval_seconds = ACTIVE_POLL_INTERVAL_SECONDS
         # Whether the last reply said that the epoch after the latest known one is due.
         self.is_epoch_due = False
+        self._suspects: tuple[int, ...] = ()
         self._renew_exchange_key()
 
     def get_key_share(self, round_number: int) -> KeyShare | None:
@@ -68,10 +69,9 @@ class KeyManager:
     def create_request(self, wait_ms: int = 0) -> bytes:
         latest = self._store.get_latest_certificate()
         has_share = latest is not None and self._store.has_share(latest)
+        epoch = self._get_known_epoch()
         return encode_record(
-            KeyRequest(
-                self._get_known_epoch(), has_share, self._signed_key, self._progress, wait_ms
-            )
+            KeyRequest(epoch, has_share, self._signed_key, self._progress, wait_ms, self._suspects)
         )
 
     def handle_reply(self, data: bytes, current_round: int) -> None:
@@ -84,6 +84,10 @@ class KeyManager:
         self.poll_interval_seconds = (
             ACTIVE_POLL_INTERVAL_SECONDS if reply.is_generating else IDLE_POLL_INTERVAL_SECONDS
         )
+        if not self.is_epoch_due:
+            self._suspects = ()
+        elif reply.suspects is not msgspec.UNSET:
+            self._suspects = reply.suspects
         if self._progress is not None and reply.is_acknowledged:
             self._progress = msgspec.structs.replace(self._progress, statements=())
         if reply.certificate is not None:

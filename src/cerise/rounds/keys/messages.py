@@ -134,6 +134,8 @@ class KeyRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     progress: Progress | None
     # From cluster version 7: for how long the relays have replied that the next epoch is due.
     wait_ms: Count = 0
+    # The latest `KeyReply.suspects` since `known_epoch` began.
+    suspects: PerHolder[Count] = ()
 
 
 class KeyReply(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -146,6 +148,8 @@ class KeyReply(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     certificate: bytes | None = None
     proposal: Proposal | None = None
     delivery: Delivery | None = None
+    # From cluster version 7: who has failed or delays the attempts, for the next leader's relay.
+    suspects: PerHolder[Count] | msgspec.UnsetType = msgspec.UNSET
 
 
 def decode_message(data: bytes, message_type: type[Item]) -> Item:
@@ -158,12 +162,15 @@ def decode_message(data: bytes, message_type: type[Item]) -> Item:
 
 def needs_committee(roster: Roster) -> bool:
     """Return whether there are too many members for each to hold a share."""
-    return len(roster.active_indexes) > training.MAX_HOLDER_COUNT
+    return len(roster.active_indexes) > roster.max_holder_count
 
 
 def compute_roster_digest(roster: Roster) -> bytes:
     """Return a digest of the alliance, its current members and their signature keys."""
     keys = [roster.public_keys[index].public_bytes_raw() for index in roster.active_indexes]
+    if roster.max_holder_count < len(keys) <= training.MAX_HOLDER_COUNT:
+        # Makes a new epoch due if these members all hold a key from before cluster version 7.
+        keys.append(b"committee")
     return derive_seed("roster", roster.alliance_id.encode(), *roster.active_indexes, *keys)
 
 

@@ -2,17 +2,20 @@
 
 The relay decides when an epoch is due, picks the holders and forwards their statements. Holders
 check everything that it forwards, so a dishonest relay can delay a key but cannot weaken one.
-Its state is in memory: after a leader change, a new relay starts a new attempt.
+Its state is in memory: after a leader change, a new relay starts a new attempt, without the
+suspects that the operators report from earlier relays.
 """
 
 import math
 from collections import Counter
 from collections.abc import Collection
 
+import msgspec
 import structlog
 
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.training import COMMITTEE_SIZE
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.crypto.sampling import derive_seed
 from cerise.crypto.serialization import encode_record
 from cerise.rounds.keys.attempt import Attempt
@@ -28,11 +31,15 @@ from cerise.rounds.keys.messages import (
     needs_committee,
 )
 from cerise.rounds.quorum import is_roster_quorum
-from cerise.rounds.signing import THRESHOLD, Roster, VerificationError
+from cerise.rounds.signing import MAX_DISHONEST_COUNT, THRESHOLD, Roster, VerificationError
 
 _MAX_EXCLUSION_SECONDS = 3600.0
 # Running operators find a new leader within this time of each other.
 _RECONNECT_SECONDS = 2.0
+# The seeds of 18 holders are 119 MB. At this factor, a call's own timeout is the lower limit.
+_MAX_TIMEOUT_FACTOR = 8
+# The last holders of a phase are suspects after this part of its timeout.
+_SUSPECT_TIMEOUT_FRACTION = 1 / 6
 
 logger = structlog.get_logger()
 
@@ -42,7 +49,8 @@ class KeyRelay:
 
     Once `THRESHOLD` operators are present, an attempt waits up to `grace_seconds` for the rest.
     That includes the time for which they have waited at earlier relays.
-    An attempt fails if a phase takes longer than `phase_timeout_seconds`.
+    An attempt fails if a phase takes longer than `phase_timeout_seconds`. That doubles if more
+    holders were silent than may deviate, because the relay's own link may be too slow for them.
     """
 
     def __init__(
@@ -60,6 +68,7 @@ class KeyRelay:
         self._grace_seconds = grace_seconds
         self._rotation_round_count = rotation_round_count
         self._phase_timeout_seconds = phase_timeout_seconds
+        self._timeout_factor = 1
         # The latest request of each operator that has polled since an epoch became due.
         self._candidates: dict[int, KeyRequest] = {}
         self._quorum_seconds: float | None = None
@@ -116,10 +125,34 @@ class KeyRelay:
                 # The first epoch replaces nothing, so it applies at once.
                 first_round = max(0, current_round if latest is None else current_round + 1)
                 reply = attempt.handle_request(operator_index, request, first_round, now_seconds)
-            deadline = attempt.phase_start_seconds + self._phase_timeout_seconds
-            if attempt.is_settled() or now_seconds > deadline:
+            if attempt.is_settled() or self._compute_timeout_fraction(attempt, now_seconds) > 1:
                 self._finish_attempt(attempt, now_seconds)
+        if self._has_started_attempt and applies_version_7_rules(self._version):
+            reply = msgspec.structs.replace(reply, suspects=self._list_suspects(now_seconds))
         return encode_record(reply)
+
+    def _compute_timeout_fraction(self, attempt: Attempt, now_seconds: float) -> float:
+        timeout_seconds = self._timeout_factor * self._phase_timeout_seconds
+        return (now_seconds - attempt.phase_start_seconds) / timeout_seconds
+
+    def _list_suspects(self, now_seconds: float) -> tuple[int, ...]:
+        """Return whom the next leader should leave out, if this one does not finish the epoch."""
+        suspects = set(self._failure_counts)
+        if (attempt := self._attempt) is not None:
+            silent_holders = attempt.list_silent_holders()
+            fraction = self._compute_timeout_fraction(attempt, now_seconds)
+            if fraction > _SUSPECT_TIMEOUT_FRACTION and len(silent_holders) <= MAX_DISHONEST_COUNT:
+                suspects |= silent_holders
+        return tuple(sorted(suspects))
+
+    def _adopt_suspects(self, now_seconds: float) -> None:
+        """Exclude earlier relays' suspects that an honest operator reports, if a quorum remains."""
+        requests = self._candidates.values()
+        counts = Counter(index for request in requests for index in set(request.suspects))
+        suspects = {i for i in self._roster.active_indexes if counts[i] > MAX_DISHONEST_COUNT}
+        if self._has_quorum(self._candidates.keys() - suspects):
+            self._failure_counts.update(suspects)
+            self._record_failures(suspects, now_seconds)
 
     def _observe_log(self, latest: EpochCertificate | None, now_seconds: float) -> None:
         if latest is not None and latest.epoch > self._latest_epoch:
@@ -192,6 +225,9 @@ class KeyRelay:
         is_complete = holders == eligible and self._has_quorum(holders)
         if not is_complete and now_seconds < self._quorum_seconds + self._compute_grace_seconds():
             return
+        if not self._has_started_attempt:
+            self._adopt_suspects(now_seconds)
+            holders = [index for index in holders if not self._is_excluded(index, now_seconds)]
         # A committee's other members get the tag seed even while they are excluded.
         has_committee = needs_committee(self._roster)
         if len(holders) < THRESHOLD or not (has_committee or self._has_quorum(holders)):
@@ -229,6 +265,7 @@ class KeyRelay:
         self._certificate = attempt.create_certificate()
         if self._certificate is not None:
             self._commit_deadline = now_seconds + self._phase_timeout_seconds
+            self._timeout_factor = 1
             signers = attempt.list_posting_holders()
             for holder in signers:
                 self._failure_counts.pop(holder, None)
@@ -239,8 +276,15 @@ class KeyRelay:
         if not culprits:
             # The same holders would probably fail again at once.
             self._earliest_start_seconds = now_seconds + self._phase_timeout_seconds
+        if len(attempt.list_silent_holders()) > MAX_DISHONEST_COUNT:
+            self._timeout_factor = min(2 * self._timeout_factor, _MAX_TIMEOUT_FACTOR)
         self._record_failures(culprits, now_seconds)
-        logger.warning("key_generation_failed", phase=attempt.phase.name, culprits=sorted(culprits))
+        logger.warning(
+            "key_generation_failed",
+            phase=attempt.phase.name,
+            culprits=sorted(culprits),
+            next_timeout_seconds=self._timeout_factor * self._phase_timeout_seconds,
+        )
 
     def _record_failures(self, culprits: set[int], now_seconds: float) -> None:
         for culprit in culprits:

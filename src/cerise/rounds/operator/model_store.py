@@ -1,6 +1,7 @@
 """An operator's whole copies of the latest models, which outlive the aggregators' disks."""
 
 import contextlib
+from collections.abc import Callable
 from pathlib import Path
 
 from cerise.errors import CeriseError
@@ -21,9 +22,11 @@ class ModelStore:
     """Overwrites two files in turn, so that a crash leaves one intact. All methods block.
 
     A model that the aggregators still retain when its file's turn comes moves to `earlier-models`.
+    Without `has_free_disk`, it is overwritten, and each save deletes one earlier model.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, has_free_disk: Callable[[], bool] = lambda: True) -> None:
+        self._has_free_disk = has_free_disk
         self._certificate_path = directory / "model.certificate.json"
         self._earlier_directory = directory / "earlier-models"
         # The first is overwritten next. The second has the model with `_saved_digest`.
@@ -32,7 +35,7 @@ class ModelStore:
 
     def save_model(self, certificate: Certificate, training_data: bytes) -> None:
         """Store a published model. An unchanged training file is not written again."""
-        retained_names = self._list_retained_names()
+        retained_names = self._list_retained_names() if self._has_free_disk() else set()
         earlier_paths = sorted(list_paths(self._earlier_directory))
         expired_paths = [path for path in earlier_paths if path.name not in retained_names]
         if (digest := compute_digest(training_data)) != self._saved_digest:

@@ -49,6 +49,8 @@ _POLL_SECONDS = 0.1
 _WORKER_THREAD_COUNT = 4
 # Lets the nonces of operators that start together share one attestation.
 _ATTESTATION_INTERVAL_SECONDS = 0.05
+# Running operators have attested a start after this time.
+_ATTESTATION_TIMEOUT_SECONDS = 30.0
 
 
 class Operator:
@@ -84,13 +86,15 @@ class Operator:
                 backup = _create_ledger_backup(context, signer, confirmation)
                 prepare_sample = self._producer.prepare_sample
         record = SigningRecord(directory / "signed.json")
+        model_store = ModelStore(directory, lambda: context.has_free_disk)
+        self._start_seconds = time.monotonic()
         self._services = OperatorServices(
             signer=signer,
             links=links,
             mirror=mirror,
             record=record,
             restart_rule=RestartRule(signer, self._get_clock_round(), record.endorsement_version),
-            models=ModelCache(links, mirror, layout, ModelStore(directory)),
+            models=ModelCache(links, mirror, layout, model_store),
             checkpoints=CheckpointStore(context.data_directory, layout),
             trainer=trainer,
             trainer_executor=ThreadPoolExecutor(1, "trainer"),
@@ -152,8 +156,9 @@ class Operator:
         key_share = self._keys.get_key_share(clock_round)
         roster = services.mirror.roster
         contributed_round = services.record.get_latest_round("contribution")
+        action = describe_future_round(self._context.alliance, contributed_round, time.time())
         return {
-            "action": describe_future_round(self._context.alliance, contributed_round, time.time()),
+            "action": action or self._describe_missing_attestations(clock_round),
             "restart_confirmed": services.restart_rule.is_round_permitted(clock_round, roster),
             "parameter_set": self._context.alliance.topology.training.parameter_set,
             "key_epoch": None if key_share is None else key_share.public_key.epoch,
@@ -162,6 +167,18 @@ class Operator:
             "networks_without_data": self._monitor and self._monitor.networks_without_data,
             **self._model_server.get_status(),
         }
+
+    def _describe_missing_attestations(self, clock_round: int) -> str | None:
+        mirror, operators = self._services.mirror, self._context.alliance.topology.operators
+        is_starting = time.monotonic() < self._start_seconds + _ATTESTATION_TIMEOUT_SECONDS
+        indexes = self._services.restart_rule.list_missing_attesters(clock_round + 1, mirror.roster)
+        if is_starting or mirror.view.version < 0 or not indexes:
+            return None
+        return (
+            "this operator does not train until more operators confirm its start; start "
+            f"{', '.join(operators[index].name for index in indexes)}, or check their clocks; for "
+            "those that are gone, set active = false and run `cerise member apply`"
+        )
 
     def _create_key_manager(self) -> KeyManager:
         return KeyManager(
@@ -237,7 +254,11 @@ class Operator:
                 await mirror.changes.wait_for_change()
                 continue
             round_number = active.summary.round_number
-            await run_until_first(self._run_round(active), self._wait_for_finish(round_number))
+            try:
+                await run_until_first(self._run_round(active), self._wait_for_finish(round_number))
+            except Exception:
+                # All operators would exit together, and they also serve models and tokens.
+                self._context.logger.exception("round failed", round=round_number)
             await self._wait_for_finish(round_number)
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(self._services.upload_path.unlink)

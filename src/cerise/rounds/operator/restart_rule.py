@@ -52,16 +52,28 @@ class RestartRule:
 
     def is_round_permitted(self, round_number: int, roster: Roster) -> bool:
         """Return whether this operator may encrypt for and endorse the round."""
+        if round_number > self._start_round and self._is_attested(round_number, roster):
+            self._confirmed_round = min(self._confirmed_round, round_number)
+        return round_number >= self._confirmed_round
+
+    def list_missing_attesters(self, round_number: int, roster: Roster) -> list[int]:
+        """Return the members without an attestation, if the round is refused for want of some."""
+        if round_number >= self._confirmed_round or self._is_attested(round_number, roster):
+            return []
+        known_indexes = {self._signer.operator_index, *self._list_attesters(round_number)}
+        return [index for index in roster.active_indexes if index not in known_indexes]
+
+    def _list_attesters(self, round_number: int) -> list[int]:
         attested_rounds = self._attested_round_by_operator.items()
-        indexes = [index for index, attested in attested_rounds if attested < round_number]
+        return [index for index, attested in attested_rounds if attested < round_number]
+
+    def _is_attested(self, round_number: int, roster: Roster) -> bool:
+        indexes = self._list_attesters(round_number)
         # A disk with an endorsement of version 7 can lack only rounds that had a roster's quorum.
-        is_attested = len(indexes) >= _count_required(roster) or (
+        return len(indexes) >= _count_required(roster) or (
             applies_version_7_rules(self._version)
             and is_roster_quorum(indexes, roster, self._version)
         )
-        if round_number > self._start_round and is_attested:
-            self._confirmed_round = min(self._confirmed_round, round_number)
-        return round_number >= self._confirmed_round
 
     def skip_rounds(self, clock_round: int) -> None:
         """Refuse the rounds up to `clock_round`, to which a new `round_offset_days` has led.
