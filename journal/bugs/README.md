@@ -667,6 +667,10 @@ Nodes judged a round by different manifests or cluster versions, around an activ
 - [Ten restore votes aborted every round of 16 operators](rounds/restore-needs-more-than-ten.md)
 - [The quorum formed again after the other operators' sites had stopped](rounds/stale-activity-exposes-gradient.md)
 - [Dishonest aggregators got two certified models for one round](rounds/two-models-for-one-round.md)
+- [Every operator exited while 17 of 19 had joined](rounds/partly-joined-alliance-crashes-operators.md)
+- [A silent holder and changes of leader prevented every key](rounds/leader-change-forgets-suspects.md)
+- [18 operators got no key through uplinks of 25 Mbit/s](rounds/slow-link-prevents-key-generation.md)
+- [An operator's earlier models grew on a disk that was low](rounds/earlier-models-ignore-low-disk.md)
 - [Rounds abort while different operators miss consecutive rounds](rounds/alternating-pauses-abort-rounds.md)
 
 ## Tokens, keys and the manifest

@@ -16,16 +16,18 @@ The version of the round cannot serve, because the aggregators state it.
 
 **Left.** With 15 or more members of which exactly a quorum runs, a restarted operator still waits for one more. One with a new disk needs all but five, and so does the confirmation of a model to its sites.
 
-**Why no restart rule can remove that.** Let q be the quorum of n members. The restarted operator hears q − 1 others, and n − q are silent. Compare two runs that look the same to it:
-in one, the silent members are down and the round is new. In the other, its disk is old and its clock slow, and it has already endorsed the round together with the silent members and four deviating attesters.
-The honest attesters were kept out of that round. A rule that proceeds in the first run signs twice in the second, and the difference of the two sums can be one operator's update.
+**Why the wait stays.** Let q be the quorum of n members. The restarted operator hears q − 1 others, and n − q are silent. Two runs look the same to it. In one, the silent members are down and its disk is current.
+In the other its disk is old, and it has since contributed to a round whose endorsers were itself, the silent members and four deviating attesters. The aggregators kept the honest attesters out of that round.
+No honest attester then has the receipt of that round's ledger, so a rule that proceeds in the first run refunds its sites' privacy budget in the second. That needs no wrong clock.
+If the honest attesters' clocks are also behind that round, the operator can endorse a second manifest for it.
 
-- With an odd n, those 1 + 4 + n − q endorsers are exactly a quorum.
+- With an odd n, those 1 + 4 + n − q endorsers are exactly a quorum. No rule at the restarted operator can tell the runs apart.
 - With an even n they are one short. They are a quorum of the next roster, with one added member, whose manifest the old disk and the honest attesters lack. Attesting the manifest does not help, since they attest the old one truthfully.
 
-`test_one_attester_fewer_can_share_only_dishonest_operators_with_a_round` checks both sets against `is_roster_quorum` for 15 to 32 members.
+`test_one_attester_fewer_can_share_only_dishonest_operators_with_a_round` checks both sets against `is_roster_quorum` for 15 to 32 members. The refund itself is argued, and was not simulated.
+
 Only considered: a quorum that is larger by one removes the wait, by stopping the same alliance even without a restart. For an even n alone, later rosters could require one more of the earlier members,
-which gives up "any four may stop" after a growth from 14. And 14 members have the same gap, which [the clocks in the attestations](../../round-protocol.md) narrow; it is accepted there because four must be able to stop.
+which gives up "any four may stop" after a growth from 14. By the same count, 14 members, whose nine attesters let four stop, already have the gap of an even n while they grow.
 
 **The status.** 30 s after its start, an operator that still lacks attestations has an `action`: start the named operators, or remove those that are gone.
 `tests/rounds/simulation/test_member_counts.py` follows it with 16, 19 and 32 members.
