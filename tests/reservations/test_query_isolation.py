@@ -83,8 +83,9 @@ def test_jobs_take_a_bounded_share_of_the_loop(
         sleep(job_seconds)
         timer.total_seconds += python_seconds
 
-    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now, sleep=sleep)
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(job_pacer, "time", clock)
+    monkeypatch.setattr(job_pacer, "_sleep", sleep)
     pacer, starts = JobPacer(timer := SimpleNamespace(total_seconds=0.0)), []
 
     for _ in range(10):

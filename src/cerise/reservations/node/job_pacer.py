@@ -15,6 +15,8 @@ from cerise.transport.engine.python_timer import PythonTimer
 _MAX_PYTHON_SHARE = 1 / 3
 # Other work can exceed that share for minutes, as in a curtailment or before an activation.
 _MAX_DELAY_SECONDS = 0.01
+# Unlike `time.sleep`, it also works under libfaketime.
+_sleep = threading.Event().wait
 
 
 class JobPacer:
@@ -34,5 +36,5 @@ class JobPacer:
             delay_seconds = min(self._start_seconds + period_seconds - now, _MAX_DELAY_SECONDS)
             self._python_seconds, self._start_seconds = python_seconds, now + max(delay_seconds, 0)
             if delay_seconds > 0:
-                time.sleep(delay_seconds)
+                _sleep(delay_seconds)
         return job()
