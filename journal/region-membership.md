@@ -25,10 +25,11 @@ Only the chosen ones were built.
 | | From most replicas of any region | Chosen. Every region has every confirmed entry, so the [argument](gateway-leases.md) is unchanged |
 | A region that has not joined | Ask it, and ignore its failure | Every listing would wait for its timeout |
 | | Omit it, and repeat the call if a reply's manifest shows its join | Chosen |
+| | After its join, omit it if it does not answer and no other region has ever committed a message from it | Chosen, since its keys suffice to run |
 | | Also omit it from cold starts and rebuilds | The manifest on an old disk may predate the join, and a rebuild's peers are replicated state. Both name their command instead |
 
 ## What remains
-- A region that has joined but never started looks like one that is down, since its keys suffice to run. Calls to all regions then exit with 4 and name its gateway.
+- A region that has joined but never started costs each listing its timeout, and a lookup without a source and `line acknowledge` take it for one that is down. So do listings, for two such regions with a line between them.
 - If every region is led by its standby, no gateway has a lease. Each standby's `action` asks for its replicas.
 - A line change needs half of all listed peers. With two regions that run and two that have not joined, it stays `pending`.
 

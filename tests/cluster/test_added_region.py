@@ -1,4 +1,4 @@
-"""Exports and listings between the `member apply` that adds a region and that region's join."""
+"""Exports and listings between the `member apply` that adds a region and that region's start."""
 
 import shutil
 import subprocess
@@ -7,14 +7,18 @@ import sys
 import pytest
 
 from cerise.client import Client
+from cerise.client.unstarted_regions import have_never_started
 from cerise.cluster.joining import create_request, install_approval
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.membership import approve_requests
 from cerise.cluster.publishing import publish_directory
 from cerise.config.alliance import read_manifest
 from cerise.config.layout import ClusterDirectory
+from cerise.errors import UnavailableError
+from cerise.protocol.control import LineReport
 from cerise.protocol.shifts import create_shift_id
 from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift
+from tests.reservations.support import create_alliance
 from tests.support.clusters import (
     format_topology,
     issue_test_token,
@@ -22,7 +26,7 @@ from tests.support.clusters import (
     run_cluster,
     wait_until,
 )
-from tests.support.known_bugs import KnownBugError, check_required_behavior
+from tests.support.event_loop import run_in_loop
 
 # Nodes with these hosts get their keys only when they join.
 EAST_HOSTS = """replica_hosts = ["127.0.0.31", "127.0.0.32", "127.0.0.33"]
@@ -75,7 +79,7 @@ def test_calls_to_all_regions_omit_a_region_only_until_it_has_joined(tmp_path):
         with Client(old_alliance, token, timeout_seconds=30) as client:
             assert client.get_shift(create_shift_id()).reason == "not_found"
         options = "--from", "east", "--cluster", grid.path, "--timeout", "1s"
-        run_cerise_json("shift", "export", *options, exit_code=4)
+        run_cerise_json("shift", "list", *options, exit_code=4)
 
         with LocalCluster(tmp_path / "machines") as machines:
             join_and_start(grid, machines, names)
@@ -85,21 +89,49 @@ def test_calls_to_all_regions_omit_a_region_only_until_it_has_joined(tmp_path):
                 assert {shift.source for shift in client.list_shifts().shifts} == {"east", "north"}
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a region with keys may have run")
-def test_export_succeeds_before_the_first_start_of_a_region_that_has_joined(tmp_path):
+def test_calls_to_all_regions_omit_a_region_that_has_joined_only_until_its_start(tmp_path):
     with run_cluster(tmp_path / "grid", format_topology(TWO_REGIONS)) as grid:
         (grid.path / "topology.toml").write_text(format_topology([*TWO_REGIONS, "east"]))
         run_cerise_json("member", "apply", "--cluster", grid.path)
         assert grid.alliance.has_joined(2)
-        arguments = ["shift", "export", "--summary", "--cluster", grid.path, "--timeout", "2s"]
 
-        def run_export():
-            """Return None if a running region timed out."""
-            command = [sys.executable, "-m", "cerise", *arguments]
-            result = subprocess.run(command, capture_output=True, text=True)
-            return result if result.returncode == 0 or "east" in result.stderr else None
+        def run_command(command):
+            arguments = [*command.split(), "--cluster", grid.path, "--timeout", "2s"]
+            command_line = [sys.executable, "-m", "cerise", *arguments]
+            return subprocess.run(command_line, capture_output=True).returncode
 
-        result = wait_until(run_export)
+        # A running region can time out too.
+        wait_until(lambda: run_command("shift export --summary") == 0)
+        wait_until(lambda: run_command("shift list") == 0)
 
-    with check_required_behavior():
-        assert result.returncode == 0, result.stderr
+        grid.start()
+        with create_client(grid.path) as client:
+            wait_until(lambda: request_shift(client, "east", "south").status == "accepted")
+        grid.kill_node("east-gateway-0")
+        assert run_command("shift export --summary") == run_command("shift list") == 4
+
+
+@pytest.mark.parametrize(
+    ("heard_indexes_by_region", "expected"),
+    [
+        ({0: [1], 1: [0], 2: []}, True),
+        ({0: [1], 1: [0]}, False),
+        ({0: [1], 1: [0], 2: None}, False),
+        ({0: [1], 1: [0, 3], 2: []}, False),
+        ({1: [2], 2: [1]}, True),
+        ({1: [0, 2], 2: [1]}, False),
+        ({}, False),
+    ],
+)
+@run_in_loop
+async def test_last_of_four_regions_is_unstarted_only_if_no_shift_can_be_hidden(
+    heard_indexes_by_region, expected
+):
+    async def read_report(index):
+        if index not in heard_indexes_by_region:
+            raise UnavailableError("no gateway responded")
+        return LineReport(0, 0, [], heard_region_indexes=heard_indexes_by_region[index])
+
+    alliance = create_alliance(lines=((0, 1), (1, 2), (2, 3)))
+
+    assert await have_never_started(alliance, [3], read_report) == expected

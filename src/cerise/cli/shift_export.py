@@ -24,7 +24,7 @@ from cerise.cli.common import is_json_selected, print_result
 from cerise.client import AsyncClient, export
 from cerise.client.export import ExportQuery
 from cerise.client.settlement import SUMMARY_SCHEMA, EnergySummary
-from cerise.errors import AuthorizationError, InputError
+from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.principal import TokenRole
 from cerise.protocol.control import ShiftPage
 from cerise.protocol.lines import select_directions
@@ -113,10 +113,18 @@ async def _run_scans(
         lambda: asyncio.Semaphore(_SCANS_PER_REGION)
     )
 
+    unstarted_indexes: set[int] = set()
+
     async def start_scan(scan: _Scan) -> None:
         async with semaphores[scan.region_index], access.create_client(scan.token) as client:
             region = access.topology.regions[scan.region_index].name
-            await run_scan(client, region, scan.direction, scan.query)
+            try:
+                if scan.region_index not in unstarted_indexes:
+                    await run_scan(client, region, scan.direction, scan.query)
+            except UnavailableError:
+                if not await client.have_never_started([scan.region_index]):
+                    raise
+                unstarted_indexes.add(scan.region_index)
             access.adopt_alliance(client.alliance)
 
     def list_remaining_scans() -> list[_Scan]:

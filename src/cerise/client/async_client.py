@@ -9,6 +9,7 @@ from collections.abc import (
     AsyncIterator,
     Awaitable,
     Callable,
+    Collection,
     Coroutine,
     Iterable,
     Iterator,
@@ -30,6 +31,7 @@ from cerise.client.revocations import (
     RevocationHandler,
     ShiftKey,
 )
+from cerise.client.unstarted_regions import have_never_started
 from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance, Role
 from cerise.config.topology import Topology
@@ -587,10 +589,17 @@ class AsyncClient:
 
     async def read_log_time_seconds(self, region: str) -> float | None:
         """Return the region's present log time, or None if it reports no usable time."""
-        channel = self._get_channel(await self._resolve_region_index(region))
-        call = control.ListLines(interval_count=1, include_sites=False, include_directions=False)
-        report = await channel.call(call, control.LineReport, self.timeout_seconds)
+        report = await self._read_empty_report(await self._resolve_region_index(region))
         return None if report.current_time_ms is None else report.current_time_ms / 1000
+
+    async def have_never_started(self, region_indexes: Collection[int]) -> bool:
+        """For a caller in this package, whose calls to those regions have failed."""
+        return await have_never_started(self.alliance, region_indexes, self._read_empty_report)
+
+    async def _read_empty_report(self, region_index: int) -> control.LineReport:
+        call = control.ListLines(interval_count=1, include_sites=False, include_directions=False)
+        channel = self._get_channel(region_index)
+        return await channel.call(call, control.LineReport, self.timeout_seconds)
 
     async def scan_shifts(
         self, region: str, shift_filter: control.ShiftFilter
@@ -872,4 +881,6 @@ class AsyncClient:
                 results[index] = outcome
         if not results:
             raise UnavailableError(next(iter(errors.values())))
+        if errors and await self.have_never_started(set(region_indexes) - results.keys()):
+            errors = {}
         return results, errors

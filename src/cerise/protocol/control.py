@@ -265,6 +265,8 @@ class LineReport(msgspec.Struct, frozen=True):
     # The log time of the call, whereas `log_time_ms` is that of the last entry. None if the
     # region's time is `unknown` or `ahead`.
     current_time_ms: int | None = None
+    # The regions from which this one has ever committed a message. None if its log may lack some.
+    heard_region_indexes: list[int] | None = None
 
 
 class ReadSchedule(Call, frozen=True, kw_only=True):

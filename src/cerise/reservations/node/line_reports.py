@@ -39,11 +39,23 @@ def serve_line_report(
     def read_report() -> LoopTask:
         report = yield from report_lines(machine, leader.curtailed_sites, call)
         has_time = leader.status.clock_state not in UNUSABLE_CLOCK_STATES
-        return replace(report, current_time_ms=leader.status.get_time_ms() if has_time else None)
+        return replace(
+            report,
+            current_time_ms=leader.status.get_time_ms() if has_time else None,
+            heard_region_indexes=_list_heard_regions(machine),
+        )
 
     # Sites' listings then delay neither a control room's, nor a reading of the time.
     tenant = call.include_sites, call.include_directions
     leader.listings.add_task(tenant, call, read_report(), reply)
+
+
+def _list_heard_regions(machine: StateMachine) -> list[int] | None:
+    recovery, streams = machine.recovery, machine.streams
+    if recovery.restoring_mask or recovery.cold_region_count or streams.halted_regions:
+        return None
+    # A peer's recovery resets its stream.
+    return [x for x, epoch in enumerate(streams.epochs) if epoch or streams.get_positions(x)[2]]
 
 
 def check_window(machine: StateMachine, start_interval: int | None, interval_count: int) -> int:
