@@ -238,8 +238,8 @@ def _check_range_change(change: SetLimit | SetClosed, current_interval: int) -> 
     first_interval = max(change.start_interval or 0, current_interval)
     if change.end_interval is not None and change.end_interval <= first_interval:
         raise InputError(
-            "the change would cover no interval, because its end is in the past or not after its "
-            "start; choose a later end"
+            f"the change's end (end_interval={change.end_interval}) is in the past or not after "
+            "its start; choose a later end"
         )
     check_range("end_interval", change.end_interval, 0, _MAX_INTERVAL)
 
