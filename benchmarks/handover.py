@@ -179,7 +179,7 @@ class TrialRun(ShiftRun):
             yield from (json.loads(x) for x in path.read_text().splitlines() if x.startswith("{"))
 
     def _apply_fault(self, _fault, observations):
-        options = self._trial_options
+        options, observations.has_unrecorded_faults = self._trial_options, True
         regions = np.argsort(-self._demand.peak_rates)[: options.region_count].tolist()
         # `cerise member` compares this file with the manifest.
         text = options.topology.read_text().replace("[[region]]", "[[region]]\ngateway_count = 3")

@@ -429,11 +429,11 @@ snapshots and log entries, and to recompute a model.
 | `event_feed`, `settlement_total` | The feed has each event once, and the totals of each operator and line match the shifts |
 | `sink_settlement` | A sink's owner and the buyer export the same, correct energy and amount, and no other operator gets them |
 | `export_changed`, `unfounded_listing` | A recovery changes no exported term or time, and each shift that it lists is accepted |
-| `stale_answer`, `answer_identity`, `answer_status` | Each request has one well-formed, current response. `rebuilding` comes only in a recovery, or at the end of an outage |
+| `stale_answer`, `answer_identity`, `answer_status` | Each request has one well-formed, current response. `rebuilding` comes only in a recovery, or at the end of an outage that follows a fault or the start |
 | `unrequested_cancellation`, `ignored_cancellation`, `revocation_not_delivered` | Only the site cancels, and it hears of revocations |
 | `hold_left`, `shift_left_open`, `no_recovery` | Everything recovers within 120 s of the last fault |
 
-The loss of one region excuses only its own refusals without a timeout or a transit region's vote, and the `pending` changes and unacknowledged revocations of its last second, or of a fault that lasted until the loss.
+The loss of one region excuses only its own refusals without a timeout or a transit region's vote, and the `pending` changes and unacknowledged revocations of its last second, or of a fault of replicas or links that lasted until the loss.
 Its events may repeat once, and it refuses shifts through its lines, interfaces and sinks while it rebuilds. If two losses overlap, or before this release is activated, the shifts that involve the
 region are excused from 1 s before the fault until its end.
 

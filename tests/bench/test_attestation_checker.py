@@ -1,11 +1,21 @@
 """An attestation frees one direction of one operator's revoked shifts, and nothing else."""
 
+from unittest import mock
+
 import pytest
 
+from cerise.bench.faults import control_room
 from cerise.bench.load.record import Action, Attestation, LineReading
 from cerise.protocol.codes import Status
-from tests.bench.histories import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, create_record, create_request
+from tests.bench.histories import (
+    CENTRAL_TO_SOUTH,
+    NORTH_TO_CENTRAL,
+    create_observations,
+    create_record,
+    create_request,
+)
 from tests.bench.test_shift_checker import FROM_CENTRAL, count_violations
+from tests.support.event_loop import run_in_loop
 
 # The site hears of the revocation at 80 ms, and acknowledges it at 900 ms.
 REVOKED_SHIFT = [
@@ -53,12 +63,36 @@ def test_line_is_free_only_after_its_own_attestation(shift, attestation, is_free
         (NORTH_TO_CENTRAL + 1, [0], {"unfounded_attestation": 1}),
     ],
 )
-def test_feed_has_exactly_the_attested_shifts(direction, attested_numbers, expected):
+@pytest.mark.parametrize("result", [("applied", 0), ("pending", 1)])
+def test_feed_has_exactly_the_attested_shifts(direction, attested_numbers, expected, result):
     record = create_record(
         *REVOKED_SHIFT,
-        attestations=[Attestation(direction, 0, 0.1, 0.2, "applied")],
+        attestations=[Attestation(direction, 0, 0.1, 0.2, *result)],
         events_by_operator={0: [(0, True), (0, False)]},
         attested_numbers=attested_numbers,
     )
 
     assert count_line_violations(record) == expected
+
+
+@run_in_loop
+async def test_attestation_that_lists_shifts_is_pending_and_repeated_until_applied(monkeypatch):
+    monkeypatch.setattr(control_room, "_POLL_SECONDS", 0)
+    monkeypatch.setattr(control_room, "create_client", mock.MagicMock())
+    observations, change_ids = create_observations(), []
+    room = control_room.ControlRoom(None, observations)
+
+    async def change_line(_client, _direction, change):
+        change_ids.append(change.change_id)
+        is_applied = change_ids.count(change.change_id) == 3
+        return mock.Mock(
+            status="applied" if is_applied else "pending", shifts=[0] * (not is_applied)
+        )
+
+    room._change_line = change_line
+    await room._attest_revocations(NORTH_TO_CENTRAL)
+    assert {(x.status, x.uncovered_count) for x in observations.attestations} == {("pending", 1)}
+
+    await room.finish_attestations()
+
+    assert len(change_ids) == 3 * len(set(change_ids)) == 3 * len(observations.attestations)

@@ -191,11 +191,14 @@ def test_only_a_recent_pending_change_may_be_lost(status, sent_time, is_excused)
     assert violations == ({} if is_excused else {"limit_change_lost": 1})
 
 
-@pytest.mark.parametrize(("isolation_end", "is_excused"), [(11, True), (9, False)])
-def test_pending_change_of_a_region_that_stayed_cut_off_may_be_lost(isolation_end, is_excused):
+@pytest.mark.parametrize(
+    ("kind", "end_seconds", "is_excused"),
+    [("isolate-region", 11, True), ("isolate-region", 9, False), ("pause-gateway", 11, False)],
+)
+def test_pending_change_of_a_region_that_stayed_cut_off_may_be_lost(kind, end_seconds, is_excused):
     update = LineUpdate("limit", NORTH_TO_CENTRAL, 9, 1, 350_000, sent_time=5, status="pending")
     update.recovered_values = [400_000]
-    isolation = Fault("isolate-region", 4, isolation_end, regions=(NORTH,))
+    isolation = Fault(kind, 4, end_seconds, regions=(NORTH,))
 
     violations = check_loss(
         create_record(create_request(0), line_updates=[update]), isolation, create_loss()
@@ -306,7 +309,8 @@ def test_each_direction_settles_its_shifts(first_interval, totals_mwh, is_right)
     [
         (4000, [Fault("kill-region", 2, 3, regions=(NORTH,))], 6, True),
         (4000, [Fault("power-loss", 2, 3)], 6, True),
-        (4000, [], 6, True),
+        (4000, [], 6, False),
+        (4000, [Fault("kill-region", -70, -69, regions=(NORTH,))], 6, False),
         (4000, [Fault("kill-region", 2, 3, regions=(NORTH,))], 5, False),
         (4000, [Fault("kill-region", 2, 3, regions=(SOUTH,))], 6, False),
         (4000, [Fault("kill-region", 8, 9, regions=(NORTH,))], 6, False),
@@ -324,6 +328,28 @@ def test_cold_start_rejects_only_at_the_end_of_an_outage(
         create_request(rejection_ms, Status.REJECTED, reason=Reason.REBUILDING),
         faults=faults,
         active_version=active_version,
+    )
+
+    assert count_violations(record) == ({} if is_excused else {"answer_status": 1})
+
+
+@pytest.mark.parametrize(
+    ("acceptance_times_ms", "has_unrecorded_faults", "is_excused"),
+    [
+        ([0, 2000], True, True),
+        ([0, 2000], False, False),
+        ([2000], False, True),
+        ([], False, False),
+    ],
+)
+def test_cold_start_without_a_fault_ends_with_the_first_acceptance(
+    acceptance_times_ms, has_unrecorded_faults, is_excused
+):
+    record = create_record(
+        *(create_request(time_ms, power_kw=1) for time_ms in acceptance_times_ms),
+        create_request(1000, Status.REJECTED, reason=Reason.REBUILDING),
+        has_unrecorded_faults=has_unrecorded_faults,
+        active_version=7,
     )
 
     assert count_violations(record) == ({} if is_excused else {"answer_status": 1})

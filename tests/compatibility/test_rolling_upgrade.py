@@ -197,6 +197,7 @@ def test_next_version_rolls_in_and_back_and_is_activated_under_load(tmp_path):
         old_manifest = read_manifest(cluster.path)
         options = RunOptions(rate=100, site_count=20, seed=0, window_index=window_index)
         session = ClientSession(stack, cluster.path, options)
+        session.observations.has_unrecorded_faults = True
 
         roll_forward_and_back(upgrade)
         activate_with_crashes(upgrade)
@@ -258,6 +259,7 @@ def test_previous_release_rolls_forward_and_back_and_is_activated_under_load(
         start_nodes([node.name for node in cluster.list_nodes()], previous)
         options = RunOptions(rate=100, site_count=20, seed=0, window_index=window_index)
         session = ClientSession(stack, cluster.path, options)
+        session.observations.has_unrecorded_faults = True
 
         for hour_count, checkout in enumerate((None, previous, None), 30):
             restart_machines(checkout)

@@ -46,7 +46,7 @@ def check_attestation_events(history: ShiftHistory) -> Iterator[Violation]:
             continue
         is_own = operator_indexes == each.operator_index
         is_permitted[numbers[is_own & (stored["route"] == each.direction).any(axis=1)]] = True
-        if each.status == "applied":
+        if each.status == "applied" or each.uncovered_count:
             # Only the source certainly knows of a revocation before the site does. The client
             # library acknowledges a replaced shift before its site can record that.
             is_held = (stored["route"][:, 0] == each.direction) & (revoked_times < each.sent_time)

@@ -27,6 +27,11 @@ ENDED_STATUSES = (Status.CANCELLING, Status.REVOKED, Status.CANCELLED)
 # In the order in which one can follow another.
 RECORDED_STATUSES = (Status.ACCEPTED, Status.REFUSED, *ENDED_STATUSES)
 _MAX_REPLICATION_LAG_SECONDS = 1.0
+# These faults keep no entry of a replica from the other regions.
+_KINDS_WITH_WORKING_REPLICAS = (
+    *("kill-gateway", "pause-gateway", "kill-operators", "faulty-operator"),
+    *("retry-storm", "mass-curtailment"),
+)
 _VOTE_REASONS = (Reason.CAPACITY, Reason.CONTENDED, Reason.QUOTA, Reason.LINE_CLOSED)
 
 
@@ -137,9 +142,9 @@ class ShiftHistory:
     def may_be_unstored(self, fault: Fault, times: Rows | float) -> Rows:
         """Return at which `times` the region of `fault` may have sent what never reached a peer.
 
-        That includes the time of any other fault that lasted until the loss.
+        That includes the time of another fault of replicas or links that lasted until the loss.
         """
-        faults = self.observations.faults
+        faults = [x for x in self.observations.faults if x.kind not in _KINDS_WITH_WORKING_REPLICAS]
         start = min(x.start for x in faults if x.start <= fault.start <= x.end)
         return np.asarray((times > start - _MAX_REPLICATION_LAG_SECONDS) & (times < fault.end))
 

@@ -23,6 +23,8 @@ _TEMPORARY_REASONS = (
     *(Reason.OVERLOADED, Reason.NO_LEADER, Reason.CLOCK_AHEAD, Reason.NOT_FOUND, NO_GATEWAY),
 )
 _MIN_RESTART_SECONDS = 0.3
+# A replica that a fault has restarted is ready within this time after the fault's end.
+_MAX_RESTART_SECONDS = 60.0
 # A busy generator can read one site's rejection after another's later acceptance.
 _MAX_DELIVERY_SECONDS = 1.0
 
@@ -109,19 +111,23 @@ def _may_be_isolated(history: ShiftHistory, rows: Rows) -> Rows:
 def _may_follow_restart(history: ShiftHistory, rows: Rows) -> Rows:
     """Return which responses may come from a cold start, which ends an outage of their source.
 
-    A record without faults may lack the timeline of outside ones.
+    That outage follows a fault of the region. In a record without faults, it may be the cluster's
+    start, or any outage if `has_unrecorded_faults`.
     """
     observations, may_follow = history.observations, np.zeros(len(rows), bool)
     if not confirms_cold_start(observations.active_version):
         return may_follow
     sources = history.record.requests["source"].take(rows["request"], mode="clip")
     for region in np.unique(sources).tolist():
-        starts = [x.start for x in observations.faults if region in (x.regions or (region,))]
-        first_start = min(starts, default=np.inf) if observations.faults else -np.inf
+        faults = [x for x in observations.faults if region in (x.regions or (region,))]
         times = history.accept_time[history.shifts["source"] == region]
         times = np.sort([observations.start, *times[np.isfinite(times)], np.inf])
         for index in np.flatnonzero(np.diff(times) > _MIN_RESTART_SECONDS):
-            start = max(times[index] + _MIN_RESTART_SECONDS, first_start)
+            starts = [x.start for x in faults if times[index] < x.end + _MAX_RESTART_SECONDS]
+            is_startup = index == 0 and np.isfinite(times[1])
+            if not observations.faults and (is_startup or observations.has_unrecorded_faults):
+                starts = [-np.inf]
+            start = max(times[index] + _MIN_RESTART_SECONDS, min(starts, default=np.inf))
             end = times[index + 1] + _MAX_DELIVERY_SECONDS
             may_follow |= (sources == region) & (start < rows["time"]) & (rows["time"] < end)
     return may_follow

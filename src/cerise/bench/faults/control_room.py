@@ -83,6 +83,7 @@ class ControlRoom:
         self._counters = list_counters(self._topology, observations.sink_name)
         self._directions = range(len(self._counters))
         self._locks = [asyncio.Lock() for _ in self._directions]
+        self._pending_attestations: list[tuple[int, SiteAttestation]] = []
 
     async def change_lines(self, seed: int, gap_seconds: float) -> None:
         """Restrict and release every direction until the run ends, and then restore it."""
@@ -103,6 +104,13 @@ class ControlRoom:
                 await self._poll_update(client, update, 3)
 
         await asyncio.gather(*map(poll_update, updates))
+
+    async def finish_attestations(self) -> None:
+        """Repeat each pending attestation until it is `applied`. Sites must have acknowledged."""
+        for direction, change in self._pending_attestations:
+            async with self._connect_owner(direction) as client:
+                while (await self._change_line(client, direction, change)).status != "applied":
+                    await asyncio.sleep(_POLL_SECONDS)
 
     async def restore_all_lines(self) -> None:
         """Undo the limits of `curtail_all_lines`."""
@@ -202,8 +210,10 @@ class ControlRoom:
                 result = await self._change_line(client, direction, change)
             # A result lists shifts once it has freed all others. These were revoked about as
             # late as the first call, and more of them keep arriving.
-            attestation.status = "applied" if result.shifts else result.status
+            attestation.status, attestation.uncovered_count = result.status, len(result.shifts)
             attestation.response_time = time.monotonic()
+            if result.status != "applied":
+                self._pending_attestations.append((direction, change))
 
         # The operator whose feed is checked goes first, before its sites have acknowledged.
         indexes = [*self._observations.events_by_operator, *range(len(self._topology.operators))]

@@ -94,6 +94,7 @@ def record_running_cluster(
     """Inject no fault, except one mass curtailment in the middle if `should_curtail`."""
     with ExitStack() as stack:
         session = ClientSession(stack, cluster_directory, options)
+        session.observations.has_unrecorded_faults = True
         end_time = time.monotonic() + duration_seconds
         if should_curtail:
             time.sleep(duration_seconds / 2)

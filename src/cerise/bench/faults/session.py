@@ -171,6 +171,10 @@ class ClientSession:
         observations.final_lines = self.load.wait_for_settled_lines(self._window, deadline)
         if not self.load.wait_for_responses("drain", deadline):
             failures.append("some shifts got no final answer")
+        self._wait_for_task(
+            asyncio.run_coroutine_threadsafe(self.control_room.finish_attestations(), self._loop),
+            "an attestation stayed pending after the sites had acknowledged their revocations",
+        )
         record = self.load.collect_record(observations)
         record.stored = self.run_call(self.reader.read_shifts(), _SCAN_TIMEOUT_SECONDS)
         self.run_call(self.reader.record_settlement(self._window))

@@ -167,6 +167,8 @@ class Attestation(msgspec.Struct):
     # None until the response arrives.
     response_time: float | None = None
     status: str = "unknown"
+    # How many later revocations a `pending` result lists, once it has freed all earlier ones.
+    uncovered_count: int = 0
 
 
 class LineReading(msgspec.Struct, frozen=True):
@@ -301,6 +303,8 @@ class Observations(msgspec.Struct, kw_only=True):
     # Further entries of the report.
     details: dict[str, Any] = {}
     faults: list[Fault] = []
+    # Whether replicas may have been restarted although `faults` is empty.
+    has_unrecorded_faults: bool = False
     line_updates: list[LineUpdate] = []
     attestations: list[Attestation] = []
     line_readings: list[LineReading] = []

@@ -197,6 +197,7 @@ class ShiftRun:
             shard_indexes=[options.shard_index],
             shard_count=options.shard_count,
             is_trace=options.trace_path is not None,
+            has_unrecorded_faults=not self._owns_cluster,
             details={"skipped_row_count": self._demand.skipped_row_count},
         )
         if options.workload.flood is not None:
