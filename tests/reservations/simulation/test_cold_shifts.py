@@ -220,8 +220,9 @@ def record_responses(replica):
     return responses
 
 
-def test_flood_of_lookups_is_shed_and_another_site_is_served(grid, old_shift):
-    run_jobs_promptly(grid.groups[NORTH].get_leader())
+@pytest.mark.parametrize("job_seconds", [0.001, 0.01, 0.05])
+def test_flood_of_lookups_is_shed_and_another_site_is_served(grid, old_shift, job_seconds):
+    run_jobs_promptly(grid.groups[NORTH].get_leader(), job_seconds)
     replica = grid.groups[NORTH].get_leader().application
     responses = record_responses(replica)
     lookup = change_fields(old_shift.request, kind=Kind.LOOKUP, tag=0)
@@ -298,10 +299,10 @@ def test_cancellations_wait_for_the_participant_to_release_earlier_ones(grid):
     assert streams.get_positions(SOUTH)[1] - first_sequence == 2
 
 
-def run_jobs_promptly(node):
+def run_jobs_promptly(node, job_seconds=0.001):
     """A simulated job may take 0.1 s, which is longer than a request may wait."""
     node.application.host.run_job = lambda _queue, job, handle_result: node.call_later(
-        0.001, lambda: handle_result(job())
+        job_seconds, lambda: handle_result(job())
     )
 
 

@@ -283,8 +283,12 @@ def test_headers_have_sample_counts(gradient_count_by_round, monkeypatch):
     assert counts and None not in counts
 
 
-@pytest.mark.usefixtures("constant_job_delay")
-def test_operators_that_missed_a_round_do_not_abort_the_next(gradient_count_by_round, monkeypatch):
+@pytest.mark.parametrize("has_stalls", [False, True])
+def test_operators_that_missed_a_round_do_not_abort_the_next(
+    gradient_count_by_round, monkeypatch, request, has_stalls
+):
+    if not has_stalls:
+        request.getfixturevalue("constant_job_delay")
     participate_in_round = process.participation.participate_in_round
 
     async def participate_unless_paused(session):
@@ -302,7 +306,10 @@ def test_operators_that_missed_a_round_do_not_abort_the_next(gradient_count_by_r
 
         finished = alliance.get_leader_state().finished[-3:]
         assert [summary.phase for summary in finished] == ["published"] * 3
-        assert list(gradient_count_by_round.values())[-3:] == pytest.approx([9, 0, 11], abs=0.7)
+        # A stalled operator may miss a manifest, and then withholds its gradient.
+        counts = list(gradient_count_by_round.values())[-3:]
+        assert counts == pytest.approx([9, 0, 11], abs=2.7 if has_stalls else 0.7)
+        assert counts[1] == pytest.approx(0, abs=0.7)
 
 
 @pytest.mark.usefixtures("constant_job_delay")
