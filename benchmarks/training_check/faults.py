@@ -157,7 +157,7 @@ class Faults:
         """Roll back every disk to before a published round."""
         self._cluster.wait_for_round_start(3)
         round_number = self._cluster.get_clock_round() + 1
-        self._repeat_round(round_number, self._copy_all_disks(), slow_clock_count)
+        self._repeat_round(round_number, *self._copy_all_disks(), slow_clock_count)
 
     def replay_all_clocks(self) -> None:
         """The operators then decrypt a second sum, as docs/security.md states."""
@@ -173,8 +173,8 @@ class Faults:
             round_number, deadline = cluster.get_clock_round(), time.monotonic() + 10
             while time.monotonic() < deadline and any(path.exists() for path in triggers):
                 time.sleep(0.1)
-            paths = self._copy_all_disks()
-        self._repeat_round(round_number, paths, 9)
+            paths, published_round = self._copy_all_disks()
+        self._repeat_round(round_number, paths, published_round, 9)
 
     def kill_all(self) -> None:
         with self.kill_nodes(self._cluster.list_names()):
@@ -214,13 +214,18 @@ class Faults:
         cluster.run_command("member", "activate", "--cluster", str(cluster.path))
         cluster.kill_node(*names)
 
-    def _copy_all_disks(self) -> dict[str, Path]:
+    def _copy_all_disks(self) -> tuple[dict[str, Path], int]:
+        """Also return the last round that the aggregators had published before, or -1."""
         names = self._cluster.list_names()
+        report = call_aggregators(self._cluster.path, lambda client: client.list_rounds(1))
         with self.pause_nodes(names):
             time.sleep(0.1)
-            return {name: self._cluster.copy_disk(name, "replay") for name in names}
+            paths = {name: self._cluster.copy_disk(name, "replay") for name in names}
+        return paths, -1 if report.latest_model_round is None else report.latest_model_round
 
-    def _repeat_round(self, round_number: int, paths: dict[str, Path], slow_count: int) -> None:
+    def _repeat_round(
+        self, round_number: int, paths: dict[str, Path], published_round: int, slow_count: int
+    ) -> None:
         """Once the round is published, restart all nodes but one operator from `paths`.
 
         The aggregators' clocks, and those of `slow_count` operators, go back to before the round.
@@ -229,7 +234,9 @@ class Faults:
         operators, aggregators = map(cluster.list_names, (Role.OPERATOR, Role.AGGREGATOR))
         cluster.wait_for_model(round_number, 60)
         cluster.kill_node(*paths)
-        first_lost_round = max(_read_model_round(paths[name]) for name in operators) + 1
+        first_lost_round = (
+            max(published_round, *(_read_model_round(paths[x]) for x in operators)) + 1
+        )
         cluster.write_note("rollback", first=first_lost_round, last=cluster.get_clock_round())
         for name, path in paths.items():
             cluster.replace_disk(name, path)
