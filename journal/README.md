@@ -192,6 +192,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [No setpoint waits for the optimizer](site-optimizer.md)
 - [Setpoints that equipment can follow](equipment-constraints.md)
 - [Fleets](fleets.md)
+- [The fleet check at the documented sizes](fleet-check.md)
 - [Table sources: a series remembers what its files said about their meter](table-sources.md)
 
 ## Operations and checks

@@ -28,6 +28,7 @@ from tests.site.test_bookings import convert_time
 from tests.site.test_daemon_faults import depot
 from tests.support.clusters import issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 __all__ = ["depot", "stopped_cluster"]
 
@@ -89,6 +90,29 @@ async def test_lower_cap_needs_no_restart(stopped_cluster, tmp_path, monkeypatch
         await wait_until_true(lambda: fleet.daemons[0].settings == settings)
 
         assert not daemon.stopped.is_set()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a revision makes four durable writes")
+@run_in_loop
+async def test_lower_cap_takes_two_durable_writes(stopped_cluster, tmp_path, monkeypatch):
+    """The largest cost in `fleet_settings_apply_late`. State and setpoints need one each."""
+    async with run_host(stopped_cluster, tmp_path, monkeypatch) as fleet:
+        daemon, now = fleet.daemons[0], time.time()
+        window = {"release": convert_time(now), "deadline": convert_time(now + 7200)}
+        job = Job(name="bus", energy_kwh=600, max_power_kw=400, **window)
+        daemon.replace_posted_jobs({}, [job])
+        await daemon.wait_for_plan()
+        await daemon.site.start_synchronization()
+        settings = msgspec.structs.replace(SETTINGS, power_cap_kw=100)
+        daemon.directory.save_site_settings(settings)
+
+        with mock.patch("cerise.files.sync_directory") as sync_directory:
+            assert daemon.try_replace_settings(settings)
+            await daemon.wait_for_plan()
+            await daemon.site.start_synchronization()
+
+    with check_required_behavior():
+        assert sync_directory.call_count <= 2
 
 
 @run_in_loop

@@ -334,6 +334,35 @@ async def test_single_run_fails_with_its_equipment(depot, monkeypatch, command):
         await daemon.run(lambda _: None, is_single=True)
 
 
+@run_in_loop
+async def test_single_run_resumes_a_bank_after_a_call_that_outlasts_the_decision(
+    depot, monkeypatch
+):
+    """The case `single_run_with_slow_call_idles_bank`."""
+    calls, decisions = [], []
+
+    async def run_command(_command, path):
+        calls.append(json.loads(path.read_text()))
+        await asyncio.sleep(0.05)
+
+    async def fail_command(_command, _path):
+        raise OSError
+
+    monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
+    monkeypatch.setattr("cerise.site.controller.DECISION_LEAD_SECONDS", 0)
+    depot.create_files("battery_bank", capacity_kwh=400, apply_command=("true",))
+    depot.import_series("north", SeriesKind.PRICE, "EUR/MWh", [900] * 2 + [50] * 300, "north")
+
+    with monkeypatch.context() as patch, pytest.raises(CeriseError, match="not confirmed"):
+        patch.setattr("cerise.site.apply_command.ApplyCommand.run_command", fail_command)
+        patch.setattr("cerise.site.daemon.APPLY_TIMEOUT_SECONDS", 0.01)
+        await SiteDaemon(depot.directory, depot.clocks).run(lambda _: None, is_single=True)
+    await SiteDaemon(depot.directory, depot.clocks).run(decisions.append, is_single=True)
+
+    assert calls[-1]["setpoints"][-1]["home_kw"] < 0
+    assert [each.setpoint.home_kw for each in decisions] == [calls[-1]["setpoints"][-1]["home_kw"]]
+
+
 @pytest.mark.parametrize("failed_calls", [(), (1,), (1, 3)])
 @run_in_loop
 async def test_single_run_resumes_a_bank_after_a_failed_call(depot, monkeypatch, failed_calls):

@@ -30,7 +30,7 @@ _MAX_OFFSET_SECONDS = 60.0
 _MAX_CONCURRENT_DECISION_COUNT = 32
 # The starts that a long event loop iteration has delayed by up to this time follow at once.
 _MAX_START_LAG_SECONDS = 8 * SPACING_SECONDS
-# It covers the next iteration of a loop that is behind with its starts.
+# It covers the next iteration of a loop that is behind with its starts or changes.
 _SOLVER_DEFERRAL_SECONDS = 2.0
 _logger = structlog.get_logger(__name__)
 
@@ -177,13 +177,16 @@ class FleetHost:
                             return
                     except InputError as error:
                         _logger.error("settings_not_updated", reason=str(error))
-                previous_time_ns = time_ns
-                await asyncio.sleep(_SETTINGS_POLL_SECONDS)
+                previous_time_ns, is_changed = time_ns, time_ns != checked_time_ns
+                await asyncio.sleep(_SETTINGS_POLL_SECONDS / (4 if is_changed else 1))
 
     async def _try_update_settings(self, daemon: SiteDaemon) -> bool:
         """Only a few sites change in each event loop iteration. The others keep running."""
         if (settings := daemon.directory.load_site_settings()) == daemon.settings:
             return True
+        if self._change_slots.locked():
+            # The sites that wait for a slot may exceed their new caps.
+            defer_solves(_SOLVER_DEFERRAL_SECONDS)
         async with self._change_slots:
             await asyncio.sleep(0)
         return daemon.try_replace_settings(settings)

@@ -26,6 +26,8 @@ from cerise.site.setpoints import Decision
 # Four keep the total memory of 650 sites below 1 GiB, even if no page stays shared.
 _MAX_WORKER_COUNT = 4
 _THREAD_COUNT = 2
+# At the default of 700, the timers of 1,000 polling sites survive into the oldest generation.
+_COLLECTION_THRESHOLD = 20_000
 
 # By site index, the last decisions and the errors of the sites that do not run.
 _Report = tuple[dict[int, Decision], dict[int, str]]
@@ -109,6 +111,7 @@ def run_workers(
     threadpool_limits(1)
     # A collection would otherwise write to the pages that the workers share.
     gc.freeze()
+    gc.set_threshold(_COLLECTION_THRESHOLD)
     count = min(len(os.sched_getaffinity(0)), _MAX_WORKER_COUNT)
     workers: list[_Worker] = []
     # A fork copies no thread, and a signal must wait until its process has handlers.

@@ -395,6 +395,10 @@ class Site:
         """
         return [setpoint for _, setpoint in self._timeline.create_update()]
 
+    def get_decided_setpoint(self) -> Setpoint:
+        """Return the mean powers of the last decided interval."""
+        return self._timeline.compute_means(self._state.commitments)[-1]
+
     def starts_remote_load(self, after: float, until: float) -> bool:
         """Return whether a setpoint with remote load starts in the future time (after, until]."""
         return self.has_shifts and self._timeline.starts_remote_load(after, until)
@@ -451,7 +455,7 @@ class Site:
         await asyncio.wait([synchronization], timeout=DECISION_LEAD_SECONDS)
         version = selection.model.version if selection.model else None
         return Decision(
-            self._timeline.compute_means(self._state.commitments)[-1],
+            self.get_decided_setpoint(),
             selection.current_round,
             version,
             None if version is None else selection.current_round - version,

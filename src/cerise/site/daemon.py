@@ -343,6 +343,11 @@ class SiteDaemon:
                     decision = await measure_loop_time(
                         self._make_decision(start), self._record_loop_time
                     )
+                    if is_single and self.settings.kind == "battery_bank":
+                        # A call that outlasts the decision may still idle the bank.
+                        await self._wait_for_equipment()
+                        setpoint = site.get_decided_setpoint()
+                        decision = msgspec.structs.replace(decision, setpoint=setpoint)
                     is_repeated = is_single and catch_up_count < _MAX_CATCH_UP_COUNT
                     if is_repeated and site.take_idle_decision(start):
                         catch_up_count += 1
@@ -389,17 +394,22 @@ class SiteDaemon:
         if member := self._membership:
             member.pacer.record_plan(member.site_index, seconds + self.site.publication_seconds)
 
-    async def _finish_single_run(self) -> None:
-        """Raise CeriseError unless the equipment confirms the setpoints of a valid `jobs.toml`."""
+    async def _wait_for_equipment(self) -> None:
+        """Return once the equipment follows the setpoints, or a call has failed."""
         site = self.site
         if not site.has_call_failed:
-            if site.has_unconfirmed_shifts:
-                # A single run has no later listing.
-                await site.reconcile_shifts()
             synchronization = site.start_synchronization()
             # The call for these setpoints may follow another. Each has its own timeout.
             while not (synchronization.done() or site.has_call_failed):
                 await asyncio.wait([synchronization], timeout=APPLY_TIMEOUT_SECONDS)
+
+    async def _finish_single_run(self) -> None:
+        """Raise CeriseError unless the equipment confirms the setpoints of a valid `jobs.toml`."""
+        site = self.site
+        if site.has_unconfirmed_shifts and not site.has_call_failed:
+            # A single run has no later listing.
+            await site.reconcile_shifts()
+        await self._wait_for_equipment()
         if site.is_equipment_failing:
             await site.suspend_shifts()
         # After the decision, which an unreachable operator must not delay.

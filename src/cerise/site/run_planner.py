@@ -77,6 +77,8 @@ class RunPlanner:
 
     def continue_runs(self, records: Sequence[Progress]) -> None:
         """Keep the runs that still fit, and replace the others without regard to costs."""
+        if not any(map(_is_switched, records)):
+            return
         admitted, costs = [each for each in records if each.is_admitted], PeriodCosts(self._step)
         headroom, incomplete = Headroom(self._settings.power_cap_kw, self._limits), []
         for progress in filter(_is_switched, admitted):

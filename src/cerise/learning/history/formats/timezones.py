@@ -1,5 +1,6 @@
 """Local times. The rules come from the tzdata package, so no result depends on the host's files."""
 
+import functools
 import re
 from datetime import datetime, timedelta, tzinfo
 from importlib import resources
@@ -15,6 +16,7 @@ _STEP_SECONDS = 900
 _EPOCH = datetime(1970, 1, 1)
 
 
+@functools.lru_cache
 def load_timezone(name: str) -> tzinfo:
     """Return the zone of an IANA name in any letter case, or of an offset such as +10:00."""
     if re.fullmatch(r"[-+][01]\d(:?[0-5]\d)?", name):
