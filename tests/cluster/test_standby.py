@@ -95,7 +95,7 @@ def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path, monkeypatch):
         # This gateway gets its first lease without a replica of its region.
         cluster.start_node(STANDBY_GATEWAY, wait=False)
         cluster.start_node(STANDBY, wait=False)
-        wait_for_action(cluster, "`cerise region recover north")
+        wait_for_action(cluster, f"`cerise region recover north --cluster {cluster.path}`")
         assert "NOT confirmed in north," in str(revoke_token(cluster).exception)
 
         first = recover_region(cluster.path)
@@ -111,7 +111,7 @@ def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path, monkeypatch):
 
         cluster.kill_node(STANDBY)
         cluster.start_node(STANDBY, wait=False)
-        wait_for_action(cluster, "`cerise region recover north")
+        wait_for_action(cluster, f"`cerise region recover north --cluster {cluster.path}`")
         plan = run_cerise_json("region", "recover", "north", "--cluster", cluster.path)
         assert (plan["serving"], plan["copies"][0]["epoch"]) == (False, first["epoch"])
         assert recover_region(cluster.path)["epoch"] > first["epoch"]

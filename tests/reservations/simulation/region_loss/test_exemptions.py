@@ -1,5 +1,7 @@
 """The scenario excuses an answer, or a call for an administrator, only beside its cause."""
 
+from unittest import mock
+
 import pytest
 
 from cerise.protocol.codes import Kind, Reason, Status
@@ -7,7 +9,9 @@ from cerise.reservations.recovery.leases import NO_LEASE_BIT
 from cerise.reservations.recovery.phases import Phase, Recovery
 from cerise.reservations.state import state_machine
 from tests.reservations.simulation.region_loss import scripts
-from tests.reservations.simulation.region_loss.deployment import DiskCopy
+from tests.reservations.simulation.region_loss.checker import Checker
+from tests.reservations.simulation.region_loss.deployment import DiskCopy, FaultLog
+from tests.reservations.simulation.region_loss.record import Answer
 from tests.reservations.simulation.region_loss.workload import SPARE_INTERVAL
 from tests.reservations.support import disable_apply_stage
 
@@ -59,3 +63,30 @@ def test_contradicted_old_copy_may_not_lose_a_revocation():
 
     with pytest.raises(AssertionError, match="lost at its acknowledgement"):
         scripts.run_script(plant_acknowledgement, 0)
+
+
+@pytest.mark.parametrize(
+    ("has_no_vote", "status", "reason", "expected"),
+    [
+        (False, Status.REJECTED, Reason.NOT_FOUND, "a refusal is lost"),
+        (True, Status.REJECTED, Reason.NOT_FOUND, None),
+        (True, Status.ACCEPTED, Reason.NONE, "a refusal is reversed"),
+    ],
+)
+def test_timeout_is_lost_only_beside_a_no_vote_and_never_reversed(
+    has_no_vote, status, reason, expected
+):
+    faults = FaultLog()
+    faults.loss_seconds["lost group"] = 2
+    faults.opposed_ids.update([1] * has_no_vote)
+    fields = dict.fromkeys(Answer._fields) | {"grant": (1, 0, 1), "route": (0,)}
+    timeout = Answer(**fields)._replace(
+        group="lost group", status=Status.REFUSED, reason=Reason.TIMEOUT
+    )
+    later = timeout._replace(group="new group", status=status, reason=reason)
+    shift = mock.Mock(id_low=1, reserving_groups={timeout.group})
+    checker = Checker(mock.MagicMock(), faults)
+
+    problem = checker._find_second_decision(shift, timeout, later, is_ordered=True)
+
+    assert (problem or checker._compare_answers(shift, timeout, later)) == expected
