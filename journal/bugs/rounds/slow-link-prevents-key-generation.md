@@ -8,7 +8,7 @@ Case `slow_link_prevents_key_generation`, found by an independent tester (a mode
 
 Only considered: a timeout from the number of holders needs an assumed bandwidth, and makes every silent holder cost that long. A committee after a failure would let the relay choose the key's grid.
 
-**Test.** `test_key_is_generated_although_each_delivery_outlasts_the_first_timeout`.
+**Test.** `test_key_is_generated_although_each_delivery_outlasts_the_first_timeout`. In one run of the case, the second attempt gave all 18 a share, and a model followed three minutes after the start.
 
 **Cost and limits.** On such a link, each rotation first loses one attempt, whose log line still lists the late holders. After five holders stop within one attempt, a silent holder costs 60 s in the next.
 One reply must still arrive within a call's 120 s, which by calculation needs 8 Mbit/s with 18 holders.

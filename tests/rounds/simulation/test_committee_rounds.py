@@ -2,6 +2,9 @@
 
 import shutil
 
+from msgspec.structs import replace
+
+from cerise.config.training import TrainingSettings
 from cerise.learning.model.layout import ModelLayout
 from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
@@ -20,6 +23,16 @@ def test_every_member_contributes_and_four_holders_may_stop():
         contributors = models[wait_for_model(alliance)].contributor_indexes
 
         assert set(contributors) == set(range(20)) - set(holders[:4])
+
+
+def test_committee_of_17_members_publishes_in_the_direct_layout(monkeypatch):
+    """The secure set has this limit with the default model."""
+    monkeypatch.setattr(TrainingSettings, "get_max_holder_count", lambda _settings: 16)
+    with simulate_alliance(0, 3, 17, replace(SETTINGS, layout="direct")) as alliance:
+        wait_for_model(alliance)
+
+        key = alliance.get_leader_state().epochs[-1].summary
+        assert (len(key.holder_indexes), len(key.non_holder_indexes)) == (14, 3)
 
 
 def test_key_rotates_when_five_holders_stop():
