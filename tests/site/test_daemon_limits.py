@@ -214,3 +214,22 @@ def test_native_output_stays_out_of_the_json_result(depot):
     result = subprocess.run(arguments, capture_output=True, text=True, check=True)
 
     assert (result.stdout, "solver output" in result.stderr) == ("null\n", True)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="each interval has its own call")
+@run_in_loop
+async def test_first_call_covers_an_interval_that_is_about_to_begin(depot, monkeypatch):
+    """On a busy worker, the second call can end after the first one's setpoints."""
+    updates = []
+
+    async def apply_setpoints(_daemon, setpoints):
+        updates.append(setpoints)
+
+    monkeypatch.setattr(SiteDaemon, "_apply_setpoints", apply_setpoints)
+    depot.create_files()
+    depot.seconds = 298
+    async with depot.run_daemon():
+        await depot.wait_until(lambda: updates and updates[-1][-1].end == convert_time(START + 600))
+
+    with check_required_behavior():
+        assert updates[0][-1].end == convert_time(START + 600)
