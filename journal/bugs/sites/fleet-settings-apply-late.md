@@ -7,7 +7,7 @@ Case `fleet_settings_apply_late`, found on real processes by an independent test
 - **Second cause:** 1,000 restarts still took 26 s on one core of a loaded machine (one run), and the sites' polls took half of that core.
 - **Second fix:** A running site takes new settings at a revision, unless its components or pending credits are built on them. A full worker polls each site once a second instead of four times, and a request wakes it.
 - **Still open:** On a quiet machine, with the script on the worker's core, the last site took 19, 19 and 21 s (f0497337), and 33, 28 and 27 s with restarts (3861da67).
-  Since then, solves wait during such a change, a changed file is confirmed after 0.25 s, and the garbage collector runs less often. No quiet machine has measured that, and at a load average of 150 it took 36 and 40 s.
+  Since then, solves wait during such a change, a changed file is confirmed after 0.25 s, and the garbage collector runs less often. No quiet machine has measured that. It took 36 and 40 s at a load average of 150, and after two more small savings 17 s at one of 50, which the case tolerates (one run).
   The profile is flat, and its largest part is the four durable writes of a revision, at 20%. `test_lower_cap_takes_two_durable_writes` is an expected failure.
 - **Failed attempt:** With one restart in each iteration of the event loop, they took 118 s, because 1,000 polling sites make each iteration long. It is now 32.
 - **Cost:** In a full worker, a changed `jobs.toml` is noticed after up to 2 s instead of 0.5 s.
