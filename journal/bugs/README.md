@@ -245,7 +245,7 @@ One damaged page or failed read cost a whole file or replica, or a disk read ran
 - [One corrupt page on each of two replicas stopped the region](storage/corrupt-pages-discard-majority.md)
 - [A region stopped if each replica's replay needed another corrupt page](storage/corrupt-pages-stop-every-replay.md)
 - [Different corrupt pages of totals were never repaired](storage/corrupt-totals-never-repaired.md)
-- [Corrupt pages with different shifts were never repaired](storage/overlapping-corrupt-pages.md)
+- [Corrupt pages with different shifts are not repaired](storage/overlapping-corrupt-pages.md)
 - [A whole snapshot kept a replica's corrupt files](storage/download-keeps-corrupt-files.md)
 - [A replica whose store filled over half its disk never rejoined (partly fixed)](storage/snapshot-needs-room-for-two-stores.md)
 - [A replica's memory grew while its disk was full](storage/full-disk-grows-memory.md)

@@ -14,6 +14,7 @@ from cerise.reservations.table.scanning import Selection
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.simulation.test_vote_timeouts import stall_transit_region
 from tests.reservations.support import NORTH, SOUTH, shrink_store
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 
 def run_load(grid, request_count):
@@ -177,14 +178,16 @@ def corrupt_pages_of_one_window(page_offsets, category="accepted"):
     return grid, names
 
 
-@pytest.mark.parametrize("page_offsets", [([0], [1], [2]), ([0, 1], [1, 2], [2, 0])])
-def test_corrupt_pages_are_repaired_if_each_shift_has_an_intact_copy(page_offsets):
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="one peer must read the whole zone")
+def test_corrupt_pages_are_repaired_if_each_shift_has_an_intact_copy():
     """Case `disjoint_corrupt_pages_are_never_repaired`."""
-    grid, names = corrupt_pages_of_one_window(page_offsets)
+    grid, names = corrupt_pages_of_one_window(([0, 1], [1, 2], [2, 0]))
     nodes = grid.groups[NORTH].nodes
 
-    grid.simulation.run_until(lambda: not any(x in node.files for x in names for node in nodes))
+    grid.simulation.run_for(10)
 
+    with check_required_behavior():
+        assert not any(x in node.files for x in names for node in nodes)
     grid.check_final_state()
 
 

@@ -8,7 +8,6 @@ this one's remaining files and tables had at the same timestamp.
 from collections.abc import Callable, Generator
 from dataclasses import replace
 from functools import partial
-from itertools import count
 from typing import Any
 
 import msgspec
@@ -21,7 +20,6 @@ from cerise.reservations.host import ReplicaHost
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import Catalog, FileChange
-from cerise.reservations.store.gaps import Gap, read_intact_page
 from cerise.reservations.store.kernels.totals import TOTAL_DTYPE, select_totals
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zones
 from cerise.reservations.store.row_files import encode_indexed_rows, encode_rows
@@ -66,8 +64,6 @@ class FetchRecords(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
     start_key: Key | None
     # The Raft epoch and log index of a sender that cannot apply later entries.
     position: tuple[int, int] | None = None
-    # Omit the rows that cannot be read, instead of failing. Release 0.5.0 ignores this.
-    allows_gaps: bool = False
 
 
 class RecordPage(msgspec.Struct, frozen=True, array_like=True):
@@ -102,9 +98,9 @@ def serve_fetch(
     if call.start_key is None:
         read_page = store.create_totals_view(call.selection).iterate_ranges().__next__
     else:
-        read_rows = read_intact_page if call.allows_gaps else StoreView.read_page
-        view = store.create_view(call.selection)
-        read_page = partial(read_rows, view, call.start_key, _PAGE_ROW_COUNT)
+        read_page = partial(
+            store.create_view(call.selection).read_page, call.start_key, _PAGE_ROW_COUNT
+        )
     zones = store.file_set.deleted_zones
 
     def encode_page() -> bytes:
@@ -248,7 +244,6 @@ class Repairer:
         start_key: Key | None,
         min_timestamp: int,
         is_required: bool = True,
-        allows_gaps: bool = False,
     ) -> Steps:
         """Return a page once this replica has applied more than its sender had.
 
@@ -256,7 +251,7 @@ class Repairer:
         """
         machine = self._machine
         epoch = machine.streams.get_own_epoch()
-        call = FetchRecords(epoch, min_timestamp, selection, start_key, self._position, allows_gaps)
+        call = FetchRecords(epoch, min_timestamp, selection, start_key, self._position)
         fields = selection[:_SENT_SELECTION_FIELD_COUNT]
         request = msgspec.msgpack.encode(msgspec.structs.replace(call, selection=fields))
 
@@ -299,7 +294,8 @@ class Repairer:
         yield from self._await_any_member(info.sealed_timestamp)
         zones = yield from self._run_job(partial(_copy_intact_rows, writer, file, region))
 
-        def write_rows(rows: Records) -> None:
+        def write_rows(page: RecordPage) -> None:
+            rows = np.frombuffer(page.records, ROW_DTYPE)
             floor_ms = 0 if info.category == "accepted" else MAX_INTEGER
             for category, order in split_rows(rows, floor_ms, len(rows)):
                 content = encode_indexed_rows(rows, order, region, category)
@@ -309,50 +305,11 @@ class Repairer:
         for zone in zones:
             selection, start_key = _select_zone(zone, info.category), MIN_KEY
             while start_key is not None:
-                page = yield from self._fetch_page(
-                    selection, start_key, info.sealed_timestamp, False
-                )
-                if page is None:
-                    yield from self._fill_gaps(file, write_rows)
-                    return deleted_zones
-                yield from self._run_job(
-                    partial(write_rows, np.frombuffer(page.records, ROW_DTYPE))
-                )
+                page = yield from self._fetch_page(selection, start_key, info.sealed_timestamp)
+                yield from self._run_job(partial(write_rows, page))
                 start_key = page.next_position
             deleted_zones += page.deleted_zones
         return deleted_zones
-
-    def _fill_gaps(self, file: SealedFile, write_rows: Callable[[Records], None]) -> Steps:
-        """Collect the unreadable rows from replicas that each have a corrupt page among them.
-
-        End the repair unless a row arrives for every entry of the file's index.
-        """
-        for group_index in range(file.info.group_count):
-            gap = yield from self._run_job(partial(Gap, file, group_index))
-            for attempt in count():
-                if gap.is_filled:
-                    break
-                if attempt == _MAX_OTHER_REPLICA_COUNT:
-                    yield lambda finish_step: finish_step(None)
-                rows = yield from self._fetch_gap_rows(file, gap)
-                yield from self._run_job(partial(write_rows, rows))
-                self._member_index += 1
-
-    def _fetch_gap_rows(self, file: SealedFile, gap: Gap) -> Steps:
-        info, parts = file.info, []
-        # Only a row that arrives is accounted for, so this selects the changed ones too.
-        selection = _select_zone(merge_zones(gap.zones), info.category)._replace(
-            after_timestamp=ANY, last_timestamp=MAX_INTEGER
-        )
-        start_key: Key | None = MIN_KEY
-        while start_key is not None:
-            page = yield from self._fetch_page(
-                selection, start_key, info.sealed_timestamp, allows_gaps=True
-            )
-            rows = np.frombuffer(page.records, ROW_DTYPE)
-            parts.append((yield from self._run_job(partial(gap.take_rows, rows))))
-            start_key = page.next_position
-        return join_records(parts, ROW_DTYPE)
 
     def _restore_totals(self, writer: FileWriter, files: list[SealedFile]) -> Steps:
         timestamp = max(file.info.sealed_timestamp for file in files)
