@@ -8,7 +8,7 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.gateway.capacity import CapacitySnapshot
 from cerise.protocol.capacity import HintTable, ReadCapacity
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, SITE_INDEX_BITS, Reason, Status
-from cerise.protocol.control import SetQuota
+from cerise.protocol.control import SetLimit, SetQuota
 from cerise.protocol.hints import RUN_DTYPE, SHARE_ROW
 from cerise.reservations.state.hints import create_hints, encode_hints, is_valid_hint, load_hints
 from cerise.reservations.table.layout import RING_LENGTH, RING_MASK
@@ -29,6 +29,7 @@ from tests.reservations.support import (
 from tests.reservations.test_hints import FAR
 from tests.reservations.test_schedules import commit_change, create_schedule
 from tests.reservations.test_sinks import NAME, book_sink, request_sink, send_offer
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 WEST, EAST = 3, 4
 
@@ -146,6 +147,40 @@ def test_no_site_is_shown_more_than_its_share_leaves(site_count, interval_count,
         errors_kw = shares_kw - power_kw - route.powers_kw
         # Rounding takes up to 10,000 kW.
         assert errors_kw.min() >= 0 and errors_kw.max() < 30_000
+
+
+def read_power_of_idle_site(interval):
+    """600 sites hold up to 9 of their 20 MW at FAR. From FAR + 9 on, their share is 5 MW."""
+    grid = ScriptedGrid(limit_kw=10**7, sharing=SharingSettings(site_percent=1, beyond_hours=0))
+    central = grid.regions[CENTRAL]
+    for limit_kw, start in ((2 * 10**6, FAR), (500_000, FAR + 9)):
+        commit_change(central, create_change(SetLimit, limit_kw=limit_kw, start_interval=start))
+    for key in range(600):
+        power_kw = 9000 if key < 3 else 1000
+        fields = {"site_key": key, "interval_count": 1}
+        central.commit([grid.create_request(SOUTH, power_kw, FAR, **fields)])
+    grid.exchange_messages()
+    hints = encode_hints(central.machine.arrays, [CENTRAL_TO_SOUTH], 1)
+    table = HintTable(grid.time_ms, RING_LENGTH, [[], [], [(CENTRAL_TO_SOUTH,)]], hints)
+    call = ReadCapacity(destination=SOUTH, start_interval=interval, interval_count=1)
+    report = CapacitySnapshot(table, create_alliance().topology).create_report(
+        create_site(600), call
+    )
+    return report.routes[SOUTH][0].powers_kw[0]
+
+
+def test_omitted_usage_does_not_lower_a_smaller_share():
+    """Case `capacity_reads_zero_for_idle_site`."""
+    assert read_power_of_idle_site(FAR + 9) == 5000
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a hint has room for 512 site ranges")
+def test_site_that_holds_nothing_is_shown_its_whole_share():
+    power_kw = read_power_of_idle_site(FAR)
+
+    assert 0 < power_kw <= 20_000
+    with check_required_behavior():
+        assert power_kw == 20_000
 
 
 def retry_after_refusals(refusal_count):

@@ -9,6 +9,8 @@ Case `capacity_wrong_under_schedule`, found on real processes by an independent 
 - **Tests.** `tests/reservations/test_hint_bounds.py` compares hints with the ledger for random limits and usages, and gateways' figures for up to 3,000 sites.
 - **Cost.** Where usage varies widely, an allowance above the ceiling reads too low, so a flexible request can get a later start, or a plain one a longer route, than it needs.
   The choice of routes still ignores omitted site ranges, and learns of them from votes. Before version 7, a schedule's steps are smoothed to their minimum.
+- **A side effect.** An independent tester (a model) read 0 kW for a site that held nothing, in empty hours with a lower limit (case `capacity_reads_zero_for_idle_site`): one largest usage was subtracted from every share.
+  The hint now also states its ceiling, below which no measured site is omitted. Above it, a site still reads too little, which is open: 512 ranges cannot tell hundreds of sites apart.
 
 | Option, only considered | Why not |
 | --- | --- |

@@ -150,7 +150,11 @@ class CapacitySnapshot:
             site_kw = np.full_like(route_kw, MAX_POWER_KW)
             if site_key is not None and len(ranges) and ranges[-1]["site_key"] == OMITTED_SITE_KEY:
                 is_shared &= share_kw < MAX_POWER_KW
-                site_kw[is_shared] = share_kw[is_shared] - ranges[-1]["allowed_kw"]
+                _, ceiling_kw, unmeasured_kw, omitted_kw = ranges[-1].tolist()
+                shared_kw = share_kw[is_shared]
+                site_kw[is_shared] = np.maximum(
+                    shared_kw - omitted_kw, (shared_kw - unmeasured_kw).clip(max=ceiling_kw)
+                )
             own_ranges = () if site_key is None else ranges[ranges["site_key"] == site_key].tolist()
             for _, start, end, range_kw in own_ranges:
                 start, end = (max(each - self.first_interval, 0) for each in (start, end))

@@ -4,7 +4,8 @@ It is an array of ranges, sorted by site and interval. A site has a range only w
 allows less than both the free capacity and its operator's allowance.
 
 From cluster version 7, a hint that omits ranges ends with one for OMITTED_SITE_KEY, whose
-`allowed_kw` is the most that a site holds in an omitted interval. Only gateways read it.
+`allowed_kw` is the most that a site holds in an omitted interval. Such a site holds at most
+`end_interval` kW, or has at least `start_interval` kW left. Only gateways read it.
 """
 
 from typing import Any
@@ -58,7 +59,7 @@ def encode_site_ranges(state: State, direction: int, ranges: Records, peaks_kw: 
         large_kw = max(large_kw, (cell.booked_kw + cell.held_kw) // _MAX_LARGE_SITE_COUNT)
         if cell.limit_kw > 0:
             min_share_kw = min(min_share_kw, cell.limit_kw * percent // 100)
-    measured_count = omitted_kw = 0
+    measured_count = omitted_kw = unmeasured_kw = 0
     for entry in ledger.site_entries:
         if entry == UNUSED_ENTRY:
             break
@@ -70,6 +71,7 @@ def encode_site_ranges(state: State, direction: int, ranges: Records, peaks_kw: 
         min_measured_kw = large_kw if measured_count > _MAX_MEASURED_COUNT else 1
         if peak_kw < min_measured_kw or min_share_kw - peak_kw >= ceiling_kw:
             omitted_kw = max(omitted_kw, peak_kw)
+            unmeasured_kw = max(unmeasured_kw, peak_kw * (peak_kw < min_measured_kw))
             continue
         measured_count += _ROW_READ_COUNT
         operator_index = get_operator_index(Key(0, 0, site_key))
@@ -78,7 +80,7 @@ def encode_site_ranges(state: State, direction: int, ranges: Records, peaks_kw: 
         for interval in range(start, end):
             used_kw = site_kw[interval & RING_MASK]
             if used_kw < min_measured_kw:
-                omitted_kw = max(omitted_kw, used_kw)
+                omitted_kw, unmeasured_kw = max(omitted_kw, used_kw), max(unmeasured_kw, used_kw)
                 continue
             measured_count += 1
             free_kw, _, allowed_kw = measure_free_capacity(site, interval)
@@ -90,11 +92,11 @@ def encode_site_ranges(state: State, direction: int, ranges: Records, peaks_kw: 
                 omitted_kw = max(omitted_kw, used_kw)
             while count == len(ranges):
                 if ceiling_kw == 1:
-                    return _append_omission(state, ranges, count, MAX_POWER_KW + 0)
+                    return _append_omission(state, ranges, count, MAX_POWER_KW + 0, 0, 0)
                 ceiling_kw = ceiling_kw * 15 // 16
                 omitted_kw = max(omitted_kw, _find_dropped_usage(site, ranges, ceiling_kw))
                 count = _retain_ranges(ranges, ceiling_kw)
-    return _append_omission(state, ranges, count, omitted_kw)
+    return _append_omission(state, ranges, count, omitted_kw, ceiling_kw, unmeasured_kw)
 
 
 @compile_subroutine
@@ -112,13 +114,15 @@ def _find_dropped_usage(account: Account, ranges: Records, ceiling_kw: int) -> A
 
 
 @compile_subroutine
-def _append_omission(state: State, ranges: Records, count: int, omitted_kw: Any) -> int:
+def _append_omission(
+    state: State, ranges: Records, count: int, omitted_kw: Any, ceiling_kw: Any, unmeasured_kw: Any
+) -> int:
     """Return the new count. If `ranges` is full, the last one is replaced."""
     if omitted_kw == 0 or not applies_version_7_rules(state.registers[0].entry_version):
         return count
     index = min(count, len(ranges) - 1)
     ranges[index].site_key, ranges[index].allowed_kw = OMITTED_SITE_KEY, omitted_kw
-    ranges[index].start_interval = ranges[index].end_interval = 0
+    ranges[index].start_interval, ranges[index].end_interval = ceiling_kw, unmeasured_kw
     return index + 1
 
 
