@@ -17,3 +17,6 @@ Under any version, an exception in a round is logged as `round failed` and costs
 **Tests.** `test_key_covers_the_model_however_many_of_32_operators_have_joined`, `test_lower_holder_limit_replaces_the_key_of_all_members_by_that_of_a_committee` and `test_error_outside_the_steps_costs_only_its_round`.
 
 **Cost and limits.** Under version 6 such an alliance serves its models, but aborts its rounds until 19 have joined or version 7 is active.
+
+**Reruns.** The case ran twice on five busy cores, for 400 s and 290 s, and is inconclusive: no operator exited, but no round was published. In the first run the relay chose 14 holders, and one update took about 30 s.
+Too little processor time is the likely cause, and was not confirmed. Only the simulator, with the insecure set, has published with such a committee.
