@@ -10,6 +10,7 @@ import argparse
 import asyncio
 import gc
 import itertools
+import math
 import multiprocessing
 import os
 import select
@@ -20,6 +21,7 @@ import tempfile
 import threading
 import time
 from collections import defaultdict, deque
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -27,12 +29,15 @@ import numpy as np
 import uvloop
 
 from cerise.cluster.local import LocalCluster
+from cerise.config.alliance import Role
 from cerise.identity.tls import NodeTls, create_site_context, get_server_name
 from cerise.protocol import wire
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.records import REQUEST_DTYPE, create_responses
 from cerise.protocol.replica_wire import FrameKind, Leadership
+from cerise.runtime.context import NodeContext
+from cerise.runtime.gossip import GossipService
 from cerise.runtime.process import raise_file_limit
 from cerise.transport import Listener, Router
 from cerise.transport.batch.openssl import create_client_context
@@ -51,7 +56,18 @@ _HEADER_SIZE, _RESPONSE_SIZE = wire.FRAME_HEADER.size, wire.RESPONSE_RECORD.size
 _FRAME_SIZE = _HEADER_SIZE + wire.REQUEST_RECORD.size
 
 
+def grant_leases(cluster: LocalCluster) -> list[GossipService]:
+    """Answer the gateway's pulls on the manifest port of each replica of its region."""
+    services = []
+    for node in cluster.alliance.list_nodes(Role.REPLICA, 0):
+        context = NodeContext(cluster.get_node_directory(node.name))
+        context.lease_expiry_seconds = math.inf
+        services.append(GossipService(context, partial(asyncio.sleep, 0)))
+    return services
+
+
 async def serve_as_leader(cluster: LocalCluster) -> None:
+    _services = grant_leases(cluster)
     node, queue, router = cluster.alliance.get_node(LEADER_NAME), deque(), Router()
     tls = NodeTls(cluster.alliance, cluster.get_node_directory(LEADER_NAME))
     router.add_frame_handler(
@@ -287,9 +303,8 @@ def main() -> None:
     options = parser.parse_args()
     raise_file_limit()
     with tempfile.TemporaryDirectory() as directory:
-        # Under this version a gateway needs no lease, which the stub leader could not grant.
         topology = format_topology(gateway_count=2)
-        cluster = create_cluster(Path(directory) / "cluster", topology, active_version=5)
+        cluster = create_cluster(Path(directory) / "cluster", topology)
         for rate in options.rates:
             print(measure_rate(cluster, options, rate), flush=True)
 

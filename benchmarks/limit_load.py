@@ -117,7 +117,7 @@ def measure_state(load_count: int) -> None:
             change_id=uuid.uuid4().hex, direction=0, actor="", reason="", steps=steps, cap=True
         )
         start_seconds = time.thread_time()
-        check_limit_form(change, owner.machine.entry_version)
+        check_limit_form(change)
         check_change(change, owner.machine.lines)
         owner.commit(changes=[change])
         owner_times.append(time.thread_time() - start_seconds)

@@ -216,6 +216,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Token renewal](token-renewal.md)
 - [What the dashboard calls healthy](dashboard-health.md)
 - [Recovering a region with one command](region-recovery-command.md)
+- [Retiring cluster version 5](retiring-version-5.md)
 - [Retiring cluster version 4](retiring-version-4.md)
 - [Backups that leave the machine](backup-archives.md)
 - [The first compilation](compile-time.md)

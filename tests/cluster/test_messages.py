@@ -93,7 +93,7 @@ def test_operator_that_does_not_train_is_not_unknown(path):
 
 
 def test_forced_recovery_of_an_aggregator_describes_rounds(path):
-    report = mock.Mock(last_time_ms=0, is_salvaged=False)
+    report = mock.Mock(last_time_ms=0)
     with (
         mock.patch("cerise.cluster.recovery.recover_group", return_value=(report, [])),
         mock.patch("msgspec.structs.asdict", return_value={}),

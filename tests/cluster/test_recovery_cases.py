@@ -31,7 +31,6 @@ from tests.support.recovery import (
     NORTH_REPLICAS,
     destroy_disks,
     recover_region,
-    restore_north_from_backup,
     resume_restarted_region,
 )
 
@@ -209,39 +208,3 @@ def test_rolled_back_region_names_the_command_and_gets_its_changes_back(tmp_path
         token = load_default_token(cluster.path, cluster.alliance, TokenRole.SITE)
         call_api(cluster, token, "POST", f"/v1/shifts/{shift.id}/acknowledgement")
         assert client.get_shift(shift.id, "north").reason == "region_recovered"
-
-
-def test_manifest_records_the_forced_recoveries_of_cluster_version_5(tmp_path):
-    with (
-        run_cluster(tmp_path / "grid", format_topology(TWO_REGIONS), active_version=5) as cluster,
-        create_client(cluster.path) as client,
-    ):
-        node_path = cluster.get_node_directory(NORTH_REPLICAS[0]).path
-        shift = wait_for_acceptance(client, power_kw=1000)
-        run_cerise("node", "backup", node_path, tmp_path / "before")
-        epochs = []
-        for index, region in enumerate(TWO_REGIONS):
-            first, *others = list_replica_names(cluster, index)
-            cluster.kill_node(first, *others)
-            destroy_disks(cluster, others)
-            command = ("node", "force-recover", cluster.get_node_directory(first).path, "--confirm")
-            epochs.append(run_cerise_json(*command)["epoch"])
-            cluster.start()
-            options = ("--cluster", cluster.path, "--from", region, "--timeout", "30s")
-            run_cerise("line", "confirm", "north-south", *options)
-        run_cerise("node", "backup", node_path, tmp_path / "after")
-        run_cerise("member", "activate", "--cluster", cluster.path)
-        run_line_command(cluster, "set-limit", "north-south", "--limit", "100MW")
-
-        restore_north_from_backup(cluster, tmp_path / "before")
-        (copy,) = run_cerise_json("region", "recover", "north", "--cluster", cluster.path)["copies"]
-        assert "earlier recovery" in copy["problem"]
-        restore_north_from_backup(cluster, tmp_path / "after")
-        result = recover_region(cluster.path)
-
-        assert (result["source_node"], result["unconfirmed_lines"]) == (NORTH_REPLICAS[0], [])
-        assert [each.epoch for each in cluster.alliance.list_recoveries(0)][:-1] == epochs[:1]
-        assert cluster.alliance.get_region_epoch(1) == epochs[1]
-        assert client.get_shift(shift.id, "north") == shift
-        assert request_shift(client, power_kw=100_000).free_kw == 99_000
-        assert not list(cluster.path.glob("nodes/south-*/data/raft-before-*"))

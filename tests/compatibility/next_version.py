@@ -35,18 +35,26 @@ def resize_records(data, old_size, new_size):
     return memoryview(resized.tobytes())
 
 """
-_ENCODE_BATCH = "\n    return encode_message(astuple(_convert_records("
-_ENCODE_REQUESTS = f"""
-    if batch.format_version >= {NEXT_VERSION} and batch.requests:
+_ENCODE_ENTRY = """
+def encode_next_entry(batch):
+    from cerise.reservations.state.packing import pack_records
+
+    if batch.requests:
         size = REQUEST_DTYPE.itemsize
         requests = resize_records(batch.requests, size, size + 8)
-        return encode_message(replace(batch, requests=requests))"""
+        return encode_message(replace(batch, requests=requests))
+    return encode_message(_convert_records(batch, pack_records))
+
+"""
 _DECODE_BATCH = "\n    if batch.format_version >= FIRST_CLUSTER_VERSION:"
 _DECODE_REQUESTS = f"""
     if batch.format_version == {NEXT_VERSION} and batch.requests:
         size = REQUEST_DTYPE.itemsize
         return replace(batch, requests=resize_records(batch.requests, size + 8, size))"""
-_IS_LEGACY_ENTRY = "not has_fixed_entry_header(entry.item(1))"
+_RETURN_ENTRY = "\n    return entry[: writer.get_entry_size(entry)].tobytes()"
+_RETURN_NEXT_ENTRY = f"""
+    if entry.item(1) >= {NEXT_VERSION}:
+        return legacy.encode_next_entry(_decode_entry(entry[: writer.get_entry_size(entry)]))"""
 _SHARE_RULE = f"""
         if batch.format_version >= {NEXT_VERSION}:
             percent = min(self.configuration.sharing.operator_percent, {MAX_OPERATOR_PERCENT})
@@ -74,13 +82,12 @@ PATCHES = {
         ),
     },
     "reservations/legacy/entries.py": {
-        "\ndef _join_chunks(": _RESIZE_RECORDS + "\ndef _join_chunks(",
-        _ENCODE_BATCH: _ENCODE_REQUESTS + _ENCODE_BATCH,
+        "\ndef decode_entry(": _RESIZE_RECORDS + _ENCODE_ENTRY + "\ndef decode_entry(",
         _DECODE_BATCH: _DECODE_REQUESTS + _DECODE_BATCH,
     },
     # The entries that Python proposes have that MessagePack format again.
     "reservations/state/entry_codec.py": {
-        _IS_LEGACY_ENTRY: f"{_IS_LEGACY_ENTRY} or entry.item(1) >= {NEXT_VERSION}",
+        _RETURN_ENTRY: _RETURN_NEXT_ENTRY + _RETURN_ENTRY,
     },
     "reservations/state/snapshots.py": {
         "\n    compressor = zlib.compressobj(": _ENCODE_ROWS,

@@ -3,6 +3,8 @@
 import json
 import random
 import subprocess
+import tempfile
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -42,7 +44,10 @@ def extract_release(config: pytest.Config, commit: str) -> Path:
         archive = subprocess.run(command, cwd=REPOSITORY, capture_output=True)
         if archive.returncode != 0:
             pytest.skip("the Git history is absent")
-        subprocess.run(["tar", "-x"], cwd=directory, input=archive.stdout, check=True)
+        # Another test process may extract it at the same time, and must see all of it or nothing.
+        with tempfile.TemporaryDirectory(dir=directory) as temporary, suppress(OSError):
+            subprocess.run(["tar", "-x"], cwd=temporary, input=archive.stdout, check=True)
+            Path(temporary, "src").rename(directory / "src")
     return directory
 
 

@@ -144,13 +144,16 @@ def test_active_version_is_never_lowered(tmp_path):
     assert read_manifest(tmp_path) == manifest
 
 
-def test_node_starts_once_an_offline_activation_has_reached_the_minimum(tmp_path):
-    cluster = create_cluster(tmp_path, active_version=MIN_CLUSTER_VERSION - 1)
+@pytest.mark.parametrize("version", range(4, MIN_CLUSTER_VERSION))
+def test_node_starts_once_an_offline_activation_has_reached_the_minimum(tmp_path, version):
+    cluster = create_cluster(tmp_path, active_version=version)
     directory = cluster.get_node_directory("north-replica-0")
     command = ("member", "activate", "--cluster", tmp_path)
     with pytest.raises(InputError, match=f"at least {MIN_CLUSTER_VERSION}.*activate --offline"):
         NodeContext(directory)
     assert "pass --offline" in run_cerise(*command, exit_code=4).stderr
+    recovery = run_cerise("region", "recover", "north", "--cluster", tmp_path, exit_code=2)
+    assert "activate --offline" in recovery.stderr
     # Certificates may have expired while the alliance was stopped.
     run_cerise("member", "renew", "--cluster", tmp_path)
 

@@ -207,15 +207,6 @@ def test_backlog_that_began_late_ends_in_the_same_round_in_either_release(run_re
     assert get_epsilon(operator) == pytest.approx(old["epsilon"], abs=1e-3)
 
 
-def test_blocks_train_again_if_the_operator_goes_back_before_the_activation(run_release, tmp_path):
-    run_release('add({"depot": 0}, month=11); run(0)', unit="block")
-    operator = Operator(tmp_path / "data", create_schedule(unit="block"))
-    operator.accounts.active_version = 5
-
-    assert operator.run_round(1) == set()
-    assert run_release("run(2)", unit="block")["eligible_count"] > 0
-
-
 def test_every_archived_meter_is_registered_and_trains(stored):
     directory = stored.operator.data_directory
     ledger = load_ledger(directory)

@@ -2,7 +2,6 @@
 
 import lzma
 from pathlib import Path
-from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -44,8 +43,7 @@ def apply_with_python(machine, batch, time_ms):
 
 def apply_with_stage(machine, batch, time_ms):
     """Convert `batch` to sections, although its version had none. Return whether that worked."""
-    with patch.object(entry_codec, "has_fixed_entry_header", lambda _: True):
-        payload = entry_codec.encode_batch(batch)
+    payload = entry_codec.encode_batch(batch)
     machine.schedule_check(time_ms + 1)
     is_applied = machine.try_entry(payload, 0, time_ms)
     return is_applied or apply_with_python(machine, decode_batch(payload), time_ms)

@@ -37,6 +37,7 @@ from tests.fuzz.gateway_targets import (
 )
 from tests.fuzz.identity_targets import create_identity_parsers
 from tests.reservations.entries import create_full_batch
+from tests.reservations.old_formats import encode_batch
 from tests.rounds import log_commands
 from tests.rounds.keys.network import KeyNetwork
 
@@ -140,7 +141,7 @@ def create_raft_manifest_target() -> Target:
 
 def create_reservation_entry_target() -> Target:
     seeds = [
-        entry_codec.encode_batch(create_full_batch(version, record_count))
+        encode_batch(create_full_batch(version, record_count))
         for version in (5, batch.FORMAT_VERSION)
         for record_count in (1, 70)
     ]

@@ -18,7 +18,7 @@ from cerise.client.key_trust import KeyTrust
 from cerise.cluster.joining import create_request, install_approval
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.membership import apply_topology, approve_requests
-from cerise.config.alliance import load_alliance, read_manifest
+from cerise.config.alliance import Role, load_alliance, read_manifest
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology_file import parse_topology
 from cerise.errors import InputError, UnavailableError
@@ -342,15 +342,16 @@ def test_old_request_cannot_reinstate_a_revoked_key(replacement: Replacement) ->
 
 
 def test_forced_recovery_skips_a_replica_with_a_newer_key(tmp_path: Path) -> None:
-    with run_cluster(tmp_path, format_topology(("north", "south")), active_version=5) as cluster:
+    topology = format_topology(("north", "south"), operator_count=10, settings="")
+    with run_cluster(tmp_path, topology, [Role.REPLICA, Role.GATEWAY]) as cluster:
         cluster.kill_node(*(f"north-replica-{index}" for index in range(3)), "south-replica-0")
         old_manifest = read_manifest(cluster.path)
         replace_node(cluster, "south-replica-0")
         cluster.start_node("south-replica-0")
-        survivor_path = cluster.get_node_directory("north-replica-0").path
+        survivor_path = cluster.get_node_directory("aggregator-0").path
         (survivor_path / "alliance.json").write_bytes(old_manifest)
 
-        run_cerise("node", "force-recover", survivor_path, "--confirm")
+        run_cerise("node", "force-recover", survivor_path, "--discard-log", "--confirm")
 
         assert load_alliance(survivor_path).revision == cluster.alliance.revision
 

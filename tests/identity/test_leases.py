@@ -119,23 +119,6 @@ async def test_lease_counts_from_the_start_of_a_delayed_pull(stopped_cluster, cl
         assert context.lease_expiry_seconds == 1000 + lease.LEASE_SECONDS
 
 
-@run_in_loop
-async def test_lease_begins_with_the_activation_and_leaves_no_gap(tmp_path, clock):
-    async with keep_lease(create_cluster(tmp_path, active_version=5), GATEWAY) as (context, peers):
-        clock.seconds += 3600
-        await run_pending_steps()
-        assert context.has_lease and not peers.pulled_names
-
-        context.adopt_alliance(replace(context.alliance, active_version=6))
-        clock.seconds += 29
-        await run_pending_steps()
-        assert context.has_lease and set(peers.pulled_names) == set(NORTH)
-
-        context.adopt_alliance(replace(context.alliance, revision=9))
-        clock.seconds += 2
-        assert not context.has_lease
-
-
 @pytest.mark.parametrize(
     ("has_lease_by_name", "is_caught_up"),
     [

@@ -31,18 +31,6 @@ def add_months(operator, name, months, meter=0):
     operator.confirm(name, is_new=True)
 
 
-def test_blocks_stop_at_the_upgrade_and_their_ledger_waits_for_the_activation(tmp_path):
-    operator = create_operator(tmp_path, "block", 5)
-    add_months(operator, "a", range(10, 16))
-    ledger = get_ledger_path(tmp_path).read_bytes()
-    operator.accounts.active_version = 5
-
-    for number in (6, 288, 2 * MONTH_ROUND_COUNT, 2 * MONTH_ROUND_COUNT + 288):
-        assert operator.run_round(number) == set()
-
-    assert get_ledger_path(tmp_path).read_bytes() == ledger
-
-
 def test_converted_site_trains_after_30_days_on_later_readings_only(tmp_path):
     operator = create_operator(tmp_path, "block", 5)
     add_months(operator, "a", range(10, 13))
@@ -96,7 +84,6 @@ def test_backlog_site_finishes_its_rounds_and_goes_on_after_an_opt_in(
         for first, last in filter(None, [exempt_rounds])
     ]
     operator = create_operator(tmp_path, "site", 100, exemptions=exemptions)
-    operator.accounts.active_version = 5
     add_months(operator, "a", [11])
 
     eligible = [operator.run_round(n) for n in (100, 101, end_round - 1, end_round, 576)]

@@ -35,7 +35,6 @@ class RealMember:
             get_tls_context=lambda: tls.peer_client,
             router=router,
             options=OPTIONS,
-            is_version_6_active=lambda: slot in group.activated_slots,
         )
         self.slot = slot
         self.raft = self.driver.member
@@ -108,7 +107,6 @@ class RealGroup:
         self.members: dict[int, RealMember] = {}
         self.expected_digest = b""
         # The members that have seen the activation of cluster version 6.
-        self.activated_slots = {0, 1, 2}
 
     def list_running(self) -> list[RealMember]:
         return [member for member in self.members.values() if not member.task.done()]

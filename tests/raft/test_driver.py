@@ -13,7 +13,6 @@ import uvloop
 
 from cerise.errors import InputError, StorageError
 from cerise.raft.core import messages, wire
-from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.storage.backup import create_backup, restore_backup, verify_backup
 from cerise.raft.storage.force_recovery import force_recover
 from cerise.raft.storage.segment_format import HEADER_BYTES
@@ -278,33 +277,3 @@ async def test_forced_recovery_continues_from_one_disk(group: RealGroup, tmp_pat
     await group.wait_converged()
     assert [member.raft.epoch for member in group.list_running()] == [epoch] * 3
     assert (group.paths[0] / f"damaged-before-{epoch}").is_dir()
-
-
-@pytest.mark.parametrize("is_leader_first", [False, True])
-def test_members_see_the_activation_at_different_times(is_leader_first, tmp_path, monkeypatch):
-    fixed_frame_senders = set()
-    send_through = RaftLoop.send_through
-
-    def record_switch(loop, *arguments):
-        fixed_frame_senders.add(loop.member.state.slot)
-        send_through(loop, *arguments)
-
-    async def activate_members() -> None:
-        group = RealGroup(tmp_path / "cluster")
-        group.activated_slots.clear()
-        group.start_members(0, 1, 2)
-        try:
-            await group.commit_payloads(5)
-            leader_slot = (await group.get_leader()).slot
-            slots = sorted(range(3), key=lambda slot: (slot == leader_slot) != is_leader_first)
-            for slot in slots:
-                assert fixed_frame_senders == group.activated_slots
-                group.activated_slots.add(slot)
-                await group.commit_payloads(5)
-                await group.wait_converged()
-                await wait_until_true(lambda slot=slot: slot in fixed_frame_senders)
-        finally:
-            await group.kill_members()
-
-    monkeypatch.setattr(RaftLoop, "send_through", record_switch)
-    uvloop.run(activate_members())

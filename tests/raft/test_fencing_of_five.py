@@ -93,18 +93,6 @@ def test_one_silent_member_is_not_fenced_and_delays_no_stop(stopping_index):
     assert not has_fence(running[2], silent)
 
 
-def test_five_members_fence_nobody_before_cluster_version_6():
-    scenario = Scenario(member_count=5)
-    for node in scenario.nodes:
-        node.raft.state.is_version_6_active = False
-    leader, *_, dead = scenario.list_nodes_leader_first()
-
-    dead.crash()
-    scenario.run_for(1.0)
-
-    assert not has_fence(leader, dead)
-
-
 def test_random_fencing_preserves_safety_and_progress():
     counts = (run_random_scenario(seed, member_count=5) for seed in range(12))
     assert sum(each["recoveries_without_every_member"] for each in counts) > 3

@@ -11,12 +11,9 @@ import pytest
 
 from cerise.errors import StorageError
 from cerise.raft.core.messages import DiskState
-from cerise.raft.interface import Snapshot
 from cerise.raft.storage.clock_offset import read_clock_offset_ms, write_clock_offset
-from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.force_recovery import force_recover
 from cerise.raft.storage.inspection import inspect_storage
-from cerise.raft.storage.snapshots import SnapshotStore
 from tests.raft.real_group import RealGroup
 from tests.raft.storage import flip_bit
 from tests.raft.test_driver import run_with_group, save_snapshots
@@ -83,27 +80,5 @@ async def test_interrupted_discard_can_be_repeated(group: RealGroup, path: Path)
         report, hard_state = inspect_storage(copy)
         assert (report.last_index, report.epoch) == (0, epoch)
         assert hard_state.disk_state == DiskState.FORCED
-        shutil.rmtree(copy)
-    assert call_count > 5
-
-
-@run_with_group
-async def test_interrupted_discard_keeps_the_salvaged_state(group: RealGroup, path: Path) -> None:
-    await save_snapshots(group)
-    await group.kill_members()
-    store = SnapshotStore(MemberDirectory(group.paths[0]))
-    snapshot = store.read_snapshot(store.read_metadata())
-    flip_bit(group.paths[0] / "files" / snapshot.file_names[0], 0)
-    options = {"salvage_snapshot": lambda _path, stored, _entries: Snapshot(*stored[:2])}
-
-    for call_count in itertools.count():
-        copy = shutil.copytree(group.paths[0], path / "copy")
-        if not discard_log_until_failure(copy, call_count, **options):
-            break
-        force_recover(copy, discard_log=True, **options)
-
-        store = SnapshotStore(MemberDirectory(copy))
-        assert store.read_snapshot(store.read_metadata()) == Snapshot(*snapshot[:2])
-        assert inspect_storage(copy)[1].disk_state == DiskState.FORCED
         shutil.rmtree(copy)
     assert call_count > 5

@@ -19,7 +19,7 @@ from cerise.reservations.state.batch import (
     LeaderCommand,
     Resumption,
 )
-from cerise.reservations.state.entry_codec import encode_batch
+from tests.reservations.old_formats import encode_batch
 
 
 def create_records(dtype, count):

@@ -12,12 +12,13 @@ from cerise.protocol.records import (
 from cerise.reservations.leader.background_scans import BackgroundScans, create_commands
 from cerise.reservations.leader.stages.responses import shows_unprotected_release
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
-from cerise.reservations.state.entry_codec import decode_batch, encode_batch
+from cerise.reservations.state.entry_codec import decode_batch
 from cerise.reservations.state.hints import encode_hints
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.snapshotter import Snapshotter
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.transitions.protection import void_sequences
+from tests.reservations.old_formats import encode_batch
 from tests.reservations.support import MemoryStorage, change_fields, create_alliance, create_request
 
 START_INTERVAL = 6_000_000

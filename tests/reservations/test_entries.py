@@ -19,9 +19,10 @@ from cerise.reservations.entry import writer
 from cerise.reservations.entry.layout import MAX_ENTRY_RECORD_COUNT, get_entry_header
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, LeaderCommand, Resumption
-from cerise.reservations.state.entry_codec import decode_batch, encode_batch, finish_entry
+from cerise.reservations.state.entry_codec import decode_batch, finish_entry
 from cerise.reservations.state.snapshots import create_image
-from tests.reservations.entries import create_full_batch, create_records
+from tests.reservations.entries import create_full_batch
+from tests.reservations.old_formats import encode_batch
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import (
     CENTRAL,
@@ -71,19 +72,6 @@ def test_section_that_does_not_fit_changes_nothing():
 
     assert entry.tobytes() == before
     assert decode_batch(finish_entry(entry)) == EMPTY_BATCH
-
-
-def test_version_5_has_one_chunk_for_the_deferrals_of_a_peer():
-    messages = create_records(MESSAGE_DTYPE, 3)
-    chunks = [
-        Chunk(1, (0, 0), 5, 0, 10, 77, messages[:48]),
-        Chunk(1, (0, 0), 6, 0, 11, 88, messages[48:]),
-    ]
-    batch = replace(EMPTY_BATCH, format_version=5, chunks=chunks, deferred_sequences={1: [10, 12]})
-
-    decoded = msgspec.msgpack.decode(encode_batch(batch), type=Batch)
-
-    assert decoded.chunks == [Chunk(1, (0, 0), 6, 0, 10, 88, messages)]
 
 
 @pytest.mark.parametrize(

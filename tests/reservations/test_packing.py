@@ -12,8 +12,9 @@ from cerise.reservations.state.batch import (
     Chunk,
     encode_message,
 )
-from cerise.reservations.state.entry_codec import decode_batch, encode_batch
+from cerise.reservations.state.entry_codec import decode_batch
 from cerise.reservations.state.packing import pack_records, unpack_records
+from tests.reservations.old_formats import encode_batch
 
 RECORD_SIZES = [dtype.itemsize for dtype in (MESSAGE_DTYPE, REQUEST_DTYPE, ROW_DTYPE)]
 

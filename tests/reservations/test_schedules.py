@@ -222,19 +222,17 @@ def test_earlier_revision_of_a_document_is_invalid():
 
 
 @pytest.mark.parametrize(
-    ("change", "version", "message"),
+    ("change", "message"),
     [
-        (create_schedule(1), 5, "need cluster version 6"),
-        (create_change(SetLimit, limit_kw=1, cap=True), 5, "need cluster version 6"),
-        (create_schedule(1, cap=True, curtail=True), 6, "exclude each other"),
-        (create_schedule(2**31), 6, "exceeds"),
-        (create_change(SetSchedule, steps=((1, 3, 0), (2, 4, 0))), 6, "overlaps"),
-        (create_change(SetSchedule, steps=((1, 1, 0),)), 6, "is empty"),
+        (create_schedule(1, cap=True, curtail=True), "exclude each other"),
+        (create_schedule(2**31), "exceeds"),
+        (create_change(SetSchedule, steps=((1, 3, 0), (2, 4, 0))), "overlaps"),
+        (create_change(SetSchedule, steps=((1, 1, 0),)), "is empty"),
     ],
 )
-def test_malformed_limit_cannot_enter_the_log(change, version, message):
+def test_malformed_limit_cannot_enter_the_log(change, message):
     with pytest.raises(InputError, match=message):
-        check_limit_form(change, version)
+        check_limit_form(change)
 
 
 def test_republishing_does_not_grow_the_state(monkeypatch):

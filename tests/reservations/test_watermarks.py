@@ -8,8 +8,8 @@ from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.recovery.watermarks import WATERMARK_INTERVAL_MS
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch
-from cerise.reservations.state.entry_codec import encode_batch
 from tests.reservations.exports import read_totals
+from tests.reservations.old_formats import encode_batch
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, NORTH_TO_CENTRAL, SOUTH

@@ -148,21 +148,13 @@ def test_meter_keeps_its_entry(operator, tmp_path):
     assert load_ledger(operator.node.data_directory).schedule.first_round_by_site == {}
 
 
-def test_block_alliance_converts_at_the_activation(tmp_path, monkeypatch):
+def test_block_alliance_converts_in_its_first_rounds(tmp_path):
     topology = parse_topology(format_topology(("a", "b"), operator_count=10, settings=SETTINGS))
-    monkeypatch.setattr(provisioning, "MAX_CLUSTER_VERSION", 5)
     privacy = PrivacySettings(unit="block")
     provisioning.initialize_cluster(tmp_path, structs.replace(topology, privacy=privacy))
     with LocalCluster(tmp_path) as cluster:
         cluster.start()
         operator = Operator(cluster, tmp_path)
-        round_number = wait_until(
-            lambda: operator.run("round", "list")["latest_model_round"], TIMEOUT_SECONDS
-        )
-        assert load_ledger(operator.node.data_directory) is None
-        assert "cerise member activate" in (operator.node.path / "node.log").read_text()
-
-        run_cerise("member", "activate", "--cluster", tmp_path)
-
+        wait_until(lambda: operator.run("round", "list")["latest_model_round"], TIMEOUT_SECONDS)
         operator.wait_for_rounds()
-        assert load_ledger(operator.node.data_directory).schedule.conversion_round > round_number
+        assert load_ledger(operator.node.data_directory).schedule.conversion_round is not None

@@ -33,12 +33,3 @@ def resume_restarted_region(cluster: LocalCluster, replica_name: str) -> None:
 def restore_north_from_backup(cluster: LocalCluster, backup_path: Path) -> None:
     destroy_disks(cluster, NORTH_REPLICAS)
     run_cerise("node", "restore", backup_path, cluster.get_node_directory(NORTH_REPLICAS[0]).path)
-
-
-def recover_north_from_backup(cluster: LocalCluster, backup_path: Path) -> None:
-    """Use the procedure of cluster version 5."""
-    restore_north_from_backup(cluster, backup_path)
-    node_path = cluster.get_node_directory(NORTH_REPLICAS[0]).path
-    output = run_cerise("node", "force-recover", node_path, "--confirm").stdout
-    assert "cerise line confirm" in output
-    cluster.start()

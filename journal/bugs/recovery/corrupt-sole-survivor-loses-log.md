@@ -6,7 +6,7 @@ KR13, found by a review of the journal and documents (a model). One corrupt page
 - **Fix.** If a file is corrupt, `--discard-log` replays the committed log until an entry needs a corrupt page. The new epoch starts from a snapshot with those line changes and no shifts. The command prints that entry's time. A log whose time is ahead is still discarded whole.
 - **Cost.** The command verifies every file, and holds the log in memory.
 - **Open.** Intact rows that no other region has, such as refusals and attestations, are still lost. `force-recover` refuses the disk until the operator passes `--discard-log`. A lookup of a lost refusal is rejected. A repetition of its request was refused after 120 s, but accepted after 1 s, as with [other lost decisions](recovery-loses-unreported-decisions.md).
-- **Tests.** `tests/cluster/test_corrupt_survivor.py` and `tests/raft/test_force_recovery.py::test_interrupted_discard_keeps_the_salvaged_state`. `tests/raft/test_open_bugs.py::test_corrupt_sole_survivor_keeps_its_log` is an expected failure.
+- **Tests.** `tests/cluster/test_region_recovery.py::test_corrupt_sole_survivor_keeps_its_log`. The salvage of line changes and its tests ended with [cluster version 5](../../retiring-version-5.md).
 
 ## Attempts to keep the intact rows
 

@@ -17,5 +17,5 @@ A line could then be confirmed and overbooked before the manifest arrived, or af
 - **Cause.** Only replicas were asked for the manifest, and a confirmation did not wait for a region that became known after the rebuild.
 - **Fix.** `force-recover` asks every node. Each line change carries the number of regions in the caller's or the gateway's manifest. An unconfirmed direction takes no change until its region has restored the shifts of that many.
 - **Cost and limit.** A region that is added between a recovery and its confirmation must run before that confirmation. If neither the owner nor any node that the region reaches has the newer manifest, their state equals that of an alliance without the new region.
-- **Tests.** `tests/reservations/test_several_recoveries.py::test_shift_of_an_unknown_region_keeps_its_capacity`, which now expects the confirmation to fail, and `tests/cluster/test_lost_limits.py::test_confirmation_awaits_a_region_that_no_backup_has`.
+- **Tests.** `tests/reservations/test_several_recoveries.py::test_shift_of_an_unknown_region_keeps_its_capacity`, which now expects the confirmation to fail. Its test on real processes ended with [cluster version 5](../../retiring-version-5.md).
 - **Given up.** An independent tester (a model) showed that limit on real processes (`http_confirmation_omits_added_region`): an HTTP caller has no manifest, and the gateways were restored too. Every input then equals that of an alliance which never added the region, and which must be able to confirm. Expected failure: `::test_confirmation_with_an_old_manifest_overbooks_no_line`.

@@ -5,4 +5,4 @@ Found by an independent tester (a model), who reviewed a test that had been chan
 - **Cause.** A rebuild asked every region again to release a cancelled shift, and could end before they answered.
 - **Fix, from cluster version 5.** A region's report that it has released the shift counts as its answer.
 - **Cost.** None.
-- **Tests.** `tests/reservations/test_several_recoveries.py::test_cancelled_shift_is_cancelled_when_the_rebuild_ends`. `tests/cluster/test_lost_limits.py` compares the first export again.
+- **Tests.** `tests/reservations/test_several_recoveries.py::test_cancelled_shift_is_cancelled_when_the_rebuild_ends`. `tests/compatibility/test_upgrade_from_version_5.py` compares the first export again.

@@ -16,7 +16,6 @@ from cerise.cluster.roles import load_role
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.layout import NodeDirectory
 from cerise.config.units import format_time, parse_duration_seconds, parse_time_seconds
-from cerise.config.version_rules import takes_epochs_from_manifest
 from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.runtime.process import run_node
 
@@ -120,13 +119,13 @@ def resume_after_power_loss(directory: NodeDirectory) -> None:
 def force_recovery(directory: NodeDirectory, confirm: bool, discard_log: bool) -> None:
     """Restart a Raft group from this stopped node, after a majority of its disks were lost.
 
-    It is for the aggregators. From cluster version 6, use `cerise region recover` for a region.
+    It is for the aggregators. Use `cerise region recover` for a region.
     """
     from cerise.cluster.recovery import recover_group
 
     alliance = load_alliance(directory.path)
     node = alliance.get_node(directory.load_settings().name)
-    if node.role is Role.REPLICA and takes_epochs_from_manifest(alliance.active_version):
+    if node.role is Role.REPLICA:
         # It imports Numba, which would delay the other `cerise node` commands.
         from cerise.cli.region import recover_from_node
 
@@ -134,23 +133,13 @@ def force_recovery(directory: NodeDirectory, confirm: bool, discard_log: bool) -
         return
     report, peer_names = recover_group(directory, is_confirmed=confirm, discard_log=discard_log)
     last_time = format_time(report.last_time_ms / 1000)
-    extent = "has ever acknowledged" if discard_log else "acknowledged later"
-    if report.is_salvaged:
-        extent += ", other than the limits, closures and quotas until then,"
+    position = f"ends at term {report.last_term}, index {report.last_index}"
+    content = f"{position}, written at {last_time}" if report.last_time_ms else "has no entry"
     loss = (
-        f"This disk ends at term {report.last_term}, index {report.last_index}, written at "
-        f"{last_time}. Whatever the group {extent} is lost, except for the shifts that "
-        "other regions recorded. The lines that leave a recovered region take no new shifts until "
-        "their owners repeat any later limits, closures and quotas, and run `cerise line confirm`."
+        f"This disk {content}. The later records of rounds are lost, and so are the later "
+        "models, except for the latest one that the operators hold."
     )
-    if node.role is Role.AGGREGATOR:
-        position = f"ends at term {report.last_term}, index {report.last_index}"
-        content = f"{position}, written at {last_time}" if report.last_time_ms else "has no entry"
-        loss = (
-            f"This disk {content}. The later records of rounds are lost, and so are the later "
-            "models, except for the latest one that the operators hold."
-        )
-    if discard_log and node.role is Role.AGGREGATOR:
+    if discard_log:
         loss = (
             "The round log starts empty, so the records of rounds and the older models are lost. "
             "The operators supply the latest model and their privacy ledgers, and generate a key."

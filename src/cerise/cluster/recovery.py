@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import time
-from functools import partial
 
 import msgspec
 
@@ -11,7 +10,6 @@ from cerise.cluster.admin_client import fetch_node_status
 from cerise.cluster.roles import RAFT_ROLES
 from cerise.config.alliance import Node, Role
 from cerise.config.layout import NodeDirectory
-from cerise.config.version_rules import confirms_cold_start
 from cerise.errors import InputError, UnavailableError
 from cerise.identity.tls import get_node_identity
 from cerise.protocol.replica_wire import CONFIRM_LOG_METHOD
@@ -63,8 +61,7 @@ def resume_group(directory: NodeDirectory) -> bool:
 
 def _confirm_log(context: NodeContext) -> bool:
     """End the cold start of the node's region. Return False if it has none."""
-    is_region = context.node.role is Role.REPLICA
-    if not (is_region and confirms_cold_start(context.alliance.active_version)):
+    if context.node.role is not Role.REPLICA:
         return False
     deadline, was_pending = time.monotonic() + _LEADER_TIMEOUT_SECONDS, False
     while _call_leader(context, ConfirmLog()):
@@ -104,37 +101,26 @@ def _call_leader(context: NodeContext, call: AdministratorCall | ConfirmLog) -> 
 def recover_group(
     directory: NodeDirectory, *, is_confirmed: bool, discard_log: bool = False
 ) -> tuple[StorageReport, list[str]]:
-    """Return what the stopped node holds and its peers' names, after a recovery if `is_confirmed`.
+    """Return what the stopped aggregator holds and its peers' names. Recover if `is_confirmed`.
 
     A confirmed recovery is refused while a peer runs, because the old group could still commit.
     """
     context = NodeContext(directory)
     node = context.node
     peers = [peer for peer in _list_members(context) if peer != node]
-    is_replica = node.role is Role.REPLICA
-    if not is_replica:
-        _check_discard_option(directory, node.name, discard_log)
-    # It imports Numba, which would delay the other `cerise node` commands.
-    from cerise.reservations.state.entry_codec import decode_commit_record
-    from cerise.reservations.state.line_salvage import salvage_line_changes
-
+    _check_discard_option(directory, node.name, discard_log)
     with lock_node_directory(directory):
-        if discard_log and not is_replica:
+        if discard_log:
             claim_data_directory(directory)
         check_data_owner(directory)
         if is_confirmed:
             asyncio.run(_check_peers_are_stopped(context, peers))
-            # A region rebuilds only from the regions that its manifest has.
             asyncio.run(install_latest_manifest(context))
         report = force_recover(
             directory.raft_directory,
             is_dry_run=not is_confirmed,
             discard_log=discard_log,
-            requires_log=is_replica,
-            salvage_snapshot=partial(salvage_line_changes, node.region_index)
-            if is_replica
-            else None,
-            decode_commit_record=decode_commit_record if is_replica else None,
+            requires_log=False,
         )
     return report, [peer.name for peer in peers]
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from cerise.cluster.replica_access import NodeStatus, ReplicaAccess
 from cerise.config.alliance import Alliance, Node, RegionRecovery, Role
-from cerise.config.version_rules import takes_epochs_from_manifest
+from cerise.config.cluster_version import check_active_version
 from cerise.errors import InputError, UnavailableError
 from cerise.reservations.node.log_copies import DiskReport, FrozenCopy, LogCopy
 from cerise.reservations.node.recovery_service import InspectDisk, InspectStandby, VerifyCopy
@@ -241,11 +241,7 @@ def _find_objection(
 
 
 def _check_arguments(alliance: Alliance, replicas: list[Node], source_name: str | None) -> None:
-    if not takes_epochs_from_manifest(alliance.active_version):
-        raise InputError(
-            f"cluster version {alliance.active_version} is active; use `cerise node force-recover`,"
-            " or first run `cerise member activate`"
-        )
+    check_active_version(alliance.active_version)
     names = [node.name for node in replicas]
     if source_name not in (None, *names):
         raise InputError(f"--from {source_name} is in another group; use one of {', '.join(names)}")

@@ -10,7 +10,7 @@ from cerise.errors import InputError
 # The version of a manifest that names none. Earlier numbers are entry versions of 0.1.0 and 0.2.0.
 FIRST_CLUSTER_VERSION = 4
 # The oldest version whose wire code and writers exist. A release speaks at most two versions.
-MIN_CLUSTER_VERSION = 5
+MIN_CLUSTER_VERSION = 6
 MAX_CLUSTER_VERSION = 7
 
 
@@ -29,7 +29,8 @@ def check_active_version(active_version: int) -> None:
     if active_version < MIN_CLUSTER_VERSION:
         raise InputError(
             f"the alliance's active cluster version is {active_version}, and release {__version__} "
-            f"speaks at least {MIN_CLUSTER_VERSION}; stop every node, and run `cerise member "
-            "activate --offline --cluster AUTHORITY`; on separate machines, then run `cerise "
-            "member install DIRECTORY --manifest alliance.json` with the authority's manifest"
+            f"speaks at least {MIN_CLUSTER_VERSION}; activate that version under an earlier "
+            "release, or stop every node, and run `cerise member activate --offline --cluster "
+            "AUTHORITY`; on separate machines, then run `cerise member install DIRECTORY "
+            "--manifest alliance.json` with the authority's manifest"
         )

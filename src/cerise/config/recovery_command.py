@@ -6,7 +6,6 @@ from pathlib import Path
 
 from cerise.config.alliance import Alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
-from cerise.config.version_rules import takes_epochs_from_manifest
 from cerise.paths import path_exists
 
 FORCE_RECOVERY_COMMAND = "cerise node force-recover NODE"
@@ -15,10 +14,8 @@ _AUTHORITY_COMMAND = re.compile(r"cerise (region recover|member (apply|move|rene
 
 
 def format_recovery_command(alliance: Alliance, region_index: int) -> str:
-    """Return the command line that recovers a region under the active cluster version."""
-    if takes_epochs_from_manifest(alliance.active_version):
-        return f"cerise region recover {alliance.topology.regions[region_index].name}"
-    return FORCE_RECOVERY_COMMAND
+    """Return the command line that recovers a region."""
+    return f"cerise region recover {alliance.topology.regions[region_index].name}"
 
 
 def quote_command(command: str, cluster_directory: Path) -> str:

@@ -71,11 +71,6 @@ def has_round_offset(version: int) -> bool:
     return version >= 6
 
 
-def attests_models(version: int) -> bool:
-    """A restart attestation bounds the rounds whose models its signer has certified."""
-    return version >= 6
-
-
 def has_key_committees(version: int) -> bool:
     """Over 18 operators can train, of which a committee holds the key."""
     return version >= 6
@@ -83,11 +78,6 @@ def has_key_committees(version: int) -> bool:
 
 def names_only_proven_faults(version: int) -> bool:
     """A fault search names an operator only if no other was in every failed sum."""
-    return version >= 6
-
-
-def converts_block_unit(version: int) -> bool:
-    """No operator can go back to training blocks, so later readings may train by site."""
     return version >= 6
 
 

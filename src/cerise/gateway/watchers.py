@@ -15,7 +15,7 @@ from cerise.transport import Connection
 
 SendChange = Callable[[int], None]
 
-# Also the delay before the next attempt. A replica of release 0.4.0 refuses every one.
+# Also the delay before the next attempt.
 _SUBSCRIPTION_TIMEOUT_SECONDS = 2.0
 # The next leader repeats the changes since the last renewal of the subscription.
 _RENEWAL_SECONDS = 0.5

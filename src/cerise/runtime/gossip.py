@@ -25,7 +25,6 @@ from cerise.config.alliance import (
     load_alliance,
 )
 from cerise.config.cluster_version import check_active_version
-from cerise.config.version_rules import requires_gateway_lease
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
 from cerise.identity.authority import verify_manifest
 from cerise.identity.manifests import check_successor, install_manifest, restore_manifest
@@ -290,7 +289,7 @@ class GossipService:
             time.time(),
             alliance.revision,
             self._context.has_free_disk,
-            self._context.has_lease and requires_gateway_lease(alliance.active_version),
+            self._context.has_lease,
             self._start_id,
             self._context.is_sole_voter(),
             buckets,

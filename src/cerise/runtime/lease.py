@@ -10,7 +10,6 @@ import math
 from collections.abc import Awaitable, Callable, Iterable
 
 from cerise.config.alliance import Alliance, Node, Role
-from cerise.config.version_rules import requires_gateway_lease
 from cerise.errors import CeriseError
 from cerise.runtime.boot_clock import get_boot_seconds
 from cerise.runtime.context import NodeContext
@@ -70,19 +69,15 @@ class GatewayLease:
         self._context = context
         self._puller = _Puller(pull, self._record_pull)
         self._pull_times: dict[str, float] = {}
-        if not requires_gateway_lease(context.alliance.active_version):
-            context.lease_expiry_seconds = math.inf
-            context.on_alliance_change(self._start_at_activation)
 
     async def run(self) -> None:
         """Renew the lease until cancelled."""
         context, had_lease = self._context, self._context.has_lease
         async with asyncio.TaskGroup() as group:
             while True:
-                if requires_gateway_lease(context.alliance.active_version):
-                    due_time = get_boot_seconds() - _RENEWAL_SECONDS
-                    times = self._list_pull_times().items()
-                    self._puller.start_pulls(group, (node for node, at in times if at <= due_time))
+                due_time = get_boot_seconds() - _RENEWAL_SECONDS
+                times = self._list_pull_times().items()
+                self._puller.start_pulls(group, (node for node, at in times if at <= due_time))
                 await asyncio.sleep(_RETRY_SECONDS)
                 if had_lease != context.has_lease:
                     had_lease = not had_lease
@@ -109,14 +104,6 @@ class GatewayLease:
                 for index in list_lease_regions(context.alliance, context.node.region_index)
             )
             context.lease_expiry_seconds = max(context.lease_expiry_seconds, expiry_seconds)
-
-    def _start_at_activation(self, alliance: Alliance) -> None:
-        """Grant a first lease, which no confirmed revocation precedes, so that service goes on."""
-        context = self._context
-        if context.lease_expiry_seconds == math.inf and requires_gateway_lease(
-            alliance.active_version
-        ):
-            context.lease_expiry_seconds = get_boot_seconds() + LEASE_SECONDS
 
 
 class ReplicaLease:

@@ -11,7 +11,6 @@ import numpy as np
 from cerise.native.stages import OK
 from cerise.protocol.hints import RUN_DTYPE
 from cerise.reservations.capacity.received_hints import SEPARATOR
-from cerise.reservations.legacy.stream_frames import convert_to_version_5
 from cerise.reservations.peers.frame import (
     CLOCK_FRAME_DTYPE,
     FRAME_MARKER,
@@ -26,6 +25,7 @@ from cerise.reservations.state.batch import FORMAT_VERSION, create_configuration
 from cerise.reservations.state.packing import pack_records
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.transport import ProtocolError
+from tests.reservations.old_formats import convert_to_version_5
 from tests.reservations.peers.support import Endpoint, create_frame, create_numbered_frame
 from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, create_alliance
 

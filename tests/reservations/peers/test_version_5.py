@@ -1,12 +1,13 @@
-"""Before cluster version 6, regions exchange the MessagePack frames of release 0.4.0."""
+"""Release 0.5.0 sends MessagePack frames until its log has an entry of cluster version 6."""
 
 import msgspec
 import pytest
 
 from cerise.native.stages import NEEDS_PYTHON
 from cerise.raft.core.clock import ClockReading
-from cerise.reservations.legacy.stream_frames import convert_from_version_5, convert_to_version_5
+from cerise.reservations.legacy.stream_frames import convert_from_version_5
 from cerise.transport import ProtocolError
+from tests.reservations.old_formats import convert_to_version_5
 from tests.reservations.peers.support import Endpoint, create_frame
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL, NORTH
@@ -52,9 +53,9 @@ def test_every_field_is_converted():
     )
 
 
-@pytest.mark.parametrize("version", [5, 6])
+@pytest.mark.parametrize(("version", "is_converted"), [(5, True), (5, False), (6, False)])
 @pytest.mark.parametrize("reading", [ClockReading(1, 2), ClockReading(-3, 4)])
-def test_frames_have_the_version_of_the_log(version, reading):
+def test_frames_have_fixed_headers_and_are_read_in_either_format(version, is_converted, reading):
     leader, receiver = create_leader(version), ScriptedGrid().regions[CENTRAL]
     receiver = Endpoint(receiver.machine, receiver.grid.alliance)
     leader.run_tick(0.0)
@@ -62,9 +63,10 @@ def test_frames_have_the_version_of_the_log(version, reading):
 
     payloads = [payload for slot, payload in leader.take_payloads() if slot == 0]
     for payload in payloads:
-        receiver.peers.handle_frame(NORTH, 2, payload)
+        received = convert_to_version_5(payload, 1) if is_converted else payload
+        receiver.peers.handle_frame(NORTH, 2, received)
 
-    assert [payload[0] == 0xC1 for payload in payloads] == [version == 6] * 2
+    assert [payload[0] == 0xC1 for payload in payloads] == [True] * 2
     assert (receiver.peers.get_leader_slot(NORTH), receiver.peers.get_reading(NORTH)[0]) == (
         2,
         reading,

@@ -8,6 +8,7 @@ from operator import attrgetter
 from unittest import mock
 
 import numpy as np
+from msgspec.structs import replace
 
 from cerise.config.version_rules import takes_epochs_from_manifest
 from cerise.protocol.codes import INTERVAL_MS, Kind, Status
@@ -35,6 +36,9 @@ _CHECKED_INTERVAL_COUNT = 8
 
 
 class SimulatedGrid:
+    # Release 0.4.0 activated 5. An offline activation goes straight to the minimum.
+    version_after_early_responses = 5
+
     def __init__(
         self,
         seed,
@@ -89,6 +93,15 @@ class SimulatedGrid:
             lambda: all(each.configuration.revision >= 0 for each in self.list_newest_machines())
         )
         self.simulation.run_for(0.1)
+
+    def end_version_4(self):
+        self.writes_version_4 = False
+        version = self.version_after_early_responses
+        if version > self.alliance.active_version:
+            revision = self.alliance.revision + 1
+            self.alliance = replace(self.alliance, revision=revision, active_version=version)
+            for node in (node for group in self.groups for node in group.nodes if node.is_running):
+                self._install_alliance(node)
 
     def get_time_ms(self):
         return START_WALL_TIME_MS + int(1000 * self.simulation.now)

@@ -3,7 +3,9 @@
 import random
 
 import numpy as np
+from msgspec.structs import replace
 
+from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.native.buffers import copy_to_array
 from cerise.native.frames import create_frame_queue, take_frames
 from cerise.native.stages import OK
@@ -23,7 +25,9 @@ from cerise.reservations.node.replica import Replica
 from cerise.reservations.peers.frame import HEADER_DTYPE, HEADER_SIZE, STREAM_FRAME_KIND
 from cerise.reservations.state.entry_codec import decode_batch
 from cerise.reservations.statistics import create_statistics
+from tests.reservations.old_formats import encode_batch
 from tests.reservations.simulation.last_votes import predict_acceptances
+from tests.reservations.simulation.version_5_receipts import install_replies
 from tests.reservations.support import MemoryStorage
 
 
@@ -132,6 +136,7 @@ class SimulatedReplica(Replica):
     def __init__(self, grid, region, node):
         host = SimulatedHost(grid, region, node)
         super().__init__(grid.alliance, region, node.raft, host, node.slot)
+        self._adopt_version(grid.alliance.active_version)
         host.replica = self
         node.raft.snapshot_store.request_repair = host.files.corrupt_names.add
         self._grid = grid
@@ -140,15 +145,32 @@ class SimulatedReplica(Replica):
         self._proposal_term, self._unapplied_batches = 0, []
         self._answered_index = self._checked_index = 0
 
+    def update_alliance(self, alliance):
+        self._adopt_version(alliance.active_version)
+        super().update_alliance(alliance)
+
+    def _adopt_version(self, active_version):
+        self.manifest_version = active_version
+        if active_version < MIN_CLUSTER_VERSION:
+            install_replies()
+        # A frame of the minimum version would make the other regions leave version 5.
+        self.peers.control.min_version = min(active_version, MIN_CLUSTER_VERSION)
+
     def take_proposal(self):
         grid = self._grid
-        if grid.has_early_responses and self.leader is not None:
+        if self.leader is not None and grid.writes_version_4:
             first_leader = grid.first_leader_by_region.setdefault(self.machine.region, self.leader)
-            grid.writes_version_4 &= first_leader is self.leader
-            self.leader.path.registers.entry_version = (
-                4 if grid.writes_version_4 else self.alliance.active_version
-            )
+            if first_leader is not self.leader:
+                grid.end_version_4()
+        if self.leader is not None and self.manifest_version < MIN_CLUSTER_VERSION:
+            # The leader writes what one of an earlier release would have left in the log.
+            version = max(self.machine.entry_version, self.peers.control.log_version, 5)
+            self.leader.path.registers.entry_version = 4 if grid.writes_version_4 else version
+            self.leader.path.registers.has_rare_content = True
         payload = super().take_proposal()
+        if payload is not None and payload[1] < MIN_CLUSTER_VERSION:
+            batch = decode_batch(payload[:1] + bytes([MIN_CLUSTER_VERSION]) + payload[2:])
+            payload = encode_batch(replace(batch, format_version=payload[1]))
         if payload is not None and self._grid.handle_last_vote is not None:
             self._report_last_votes(decode_batch(payload))
         return payload

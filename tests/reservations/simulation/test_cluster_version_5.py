@@ -1,4 +1,4 @@
-"""The random scenarios at cluster version 5, which is active until an upgrade ends."""
+"""The random scenarios with the entries of cluster version 5, which stored logs still hold."""
 
 from collections import Counter
 

@@ -65,7 +65,7 @@ def export_shifts(grid):
 
 def check_inherited_hold_awaits_its_votes(grid):
     shift = accept_and_lose_votes(grid)
-    assert grid.get_machine(NORTH).entry_version == 5
+    assert grid.get_machine(NORTH).entry_version == grid.version_after_early_responses
     heal_and_check(grid)
     assert shift.last_status == Status.ACCEPTED
 
@@ -201,8 +201,10 @@ CASES = [
 ]
 
 
+@pytest.mark.parametrize("next_version", [5, 6])
 @pytest.mark.parametrize("check_case", dict.fromkeys(case[0] for case in CASES))
-def test_early_answer_stays_true(check_case):
+def test_early_answer_stays_true(check_case, next_version, monkeypatch):
+    monkeypatch.setattr(SimulatedGrid, "version_after_early_responses", next_version)
     check_case(SimulatedGrid(0, has_early_responses=True))
 
 
@@ -291,6 +293,13 @@ def test_promises_hold_when_last_votes_are_lost(seed, has_early_responses):
 
     assert counts["last_votes"] and counts["checked_exports"]
     assert has_early_responses or counts["committed_responses"]
+
+
+@pytest.mark.parametrize("seed", [0, 3])
+def test_promises_hold_when_version_6_follows_early_responses(seed, monkeypatch):
+    monkeypatch.setattr(SimulatedGrid, "version_after_early_responses", 6)
+
+    assert run_random_scenario(seed, has_early_responses=True)["last_votes"]
 
 
 def test_promises_hold_when_votes_are_deferred(monkeypatch):

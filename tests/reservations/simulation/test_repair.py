@@ -2,11 +2,9 @@
 
 from unittest.mock import patch
 
-import msgspec
 import pytest
 
 from cerise.protocol.codes import Kind, Status
-from cerise.reservations.state.repair import serve_fetch
 from cerise.reservations.store.file_set import FileChange
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from cerise.reservations.store.maintenance import Maintenance
@@ -51,21 +49,6 @@ def test_leader_repairs_its_files_under_load(category, is_footer):
     assert files and leader.application is replica and leader.failure is None
     assert leader.raft.get_status().installed_snapshot_count == 0
     grid.check_final_state()
-
-
-@shrink_store()
-def test_repair_sends_only_the_selection_fields_that_cluster_version_5_decodes():
-    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4)
-    run_load(grid, 20)
-    leader = grid.groups[NORTH].get_leader()
-    file = leader.application.machine.store.file_set.list_files("accepted")[0]
-    leader.application.host.files.flip_bit(file.name, PAGE_SIZE)
-
-    with patch("cerise.reservations.node.replica.serve_fetch", wraps=serve_fetch) as serve:
-        grid.simulation.run_until(lambda: file.name not in leader.files)
-
-    selections = [msgspec.msgpack.decode(call.args[2])[2] for call in serve.call_args_list]
-    assert {len(each) for each in selections} == {16}
 
 
 @shrink_store()

@@ -182,8 +182,7 @@ def test_region_that_knows_of_its_rollback_serves_no_old_state(seed, active_vers
 
     assert list(map(type, results)) == [UnavailableError] * 4
     assert shift.last_status == Status.REJECTED
-    command = "node force-recover" if active_version == 5 else "region recover region0"
-    assert command in describe_replica(leader.application)["action"]
+    assert "region recover region0" in describe_replica(leader.application)["action"]
     assert "action" not in describe_replica(grid.groups[SOUTH].get_leader().application)
     grid.force_recovery(NORTH, leader, leader.copy_disk())
     grid.simulation.run_for(5)

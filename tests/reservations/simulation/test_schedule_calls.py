@@ -94,10 +94,3 @@ def test_earlier_revision_cannot_overtake_a_later_one():
     assert results[0].status == "applied" and isinstance(results[1], UnavailableError)
     assert isinstance(call_leader(grid, earlier), InputError)
     assert get_line_status(grid).intervals[0].limit_kw == 2
-
-
-def test_schedule_does_not_enter_a_log_of_version_5():
-    grid = SimulatedGrid(0, active_version=5)
-
-    assert "member activate" in str(call_leader(grid, create_schedule(1)))
-    assert grid.get_machine(CENTRAL).lines.refused_limits.list_refusals() == []

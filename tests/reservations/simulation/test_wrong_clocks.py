@@ -7,10 +7,8 @@ import pytest
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.raft.core import clock
-from cerise.reservations.legacy import stream_frames
 from cerise.reservations.node import control_service
 from cerise.reservations.recovery.losses import compute_unexpirable_id_time_ms, open_loss
-from cerise.reservations.state.batch import encode_message
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.simulation.clock_scenario import (
@@ -537,19 +535,3 @@ def test_clock_steps_find_a_missing_rule(monkeypatch, plant_bug, active_version)
     with pytest.raises(AssertionError, match=r"overloaded line|released while its site runs it"):
         for seed in CLOCK_SEEDS:
             run_clock_scenario(seed, active_version=active_version)
-
-
-def test_version_5_frame_carries_an_objection_apart_from_the_running_clock(monkeypatch):
-    grid, frames = SimulatedGrid(0, active_version=5), []
-
-    def record_frame(frame):
-        frames.extend([frame] if frame.clock else [])
-        return encode_message(frame)
-
-    monkeypatch.setattr(stream_frames, "encode_message", record_frame)
-    set_clocks(grid.groups[NORTH].nodes, -120_000)
-    restart_nodes(grid, grid.simulation.nodes, 600)
-    grid.simulation.run_for(2.0)
-
-    assert min(frame.clock.known_time_ms for frame in frames) == 0
-    assert any(frame.objection_time_ms for frame in frames)

@@ -32,7 +32,7 @@ def wait_for_rounds(alliance, round_count: int) -> list:
     return [outcomes[number] for number in sorted(outcomes)]
 
 
-@pytest.mark.parametrize(("version", "round_count"), [(5, 6), (6, 14)])
+@pytest.mark.parametrize(("version", "round_count"), [(6, 14)])
 def test_operator_that_corrupts_every_upload_is_left_out_and_named(
     monkeypatch: pytest.MonkeyPatch, version: int, round_count: int
 ) -> None:

@@ -32,7 +32,7 @@ def test_holders_sign_only_a_model_that_a_quorum_computed(
     monkeypatch.setattr(certifier, "compute_candidate", compute_other_candidate)
     monkeypatch.setattr(certifier, "AddCertification", record_certification)
     with simulate_alliance(0, 3, operator_count) as alliance:
-        alliance.manifest = replace(alliance.manifest, active_version=5 + (operator_count > 18))
+        alliance.manifest = replace(alliance.manifest, active_version=6)
         disable_history_checks(alliance)
 
         alliance.simulation.run_until(lambda: alliance.get_leader_state().finished)

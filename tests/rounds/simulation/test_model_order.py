@@ -17,7 +17,6 @@ from cerise.rounds.schedule import create_schedule
 from cerise.site.clock import Clocks
 from cerise.site.freshness import FreshnessGuard, Model
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
-from tests.rounds.simulation.manifests import ManifestUpdates
 from tests.rounds.simulation.test_model_recovery import disable_history_checks, wait_for_publication
 
 
@@ -81,25 +80,4 @@ def test_operator_whose_clock_stays_behind_confirms_no_lower_version(
         operator.clock_offset_ms = 0
         latest_version = wait_for_publication(alliance).round_number
         alliance.simulation.run_for(1)
-        assert select_version(alliance, operator) == latest_version
-
-
-def test_operator_that_starts_before_the_others_activate_version_6_confirms(monkeypatch):
-    updates = ManifestUpdates(monkeypatch)
-    with simulate_alliance(0, 3, 10) as alliance, monkeypatch.context() as patches:
-        patches.setattr(process, "ModelServer", RecordedModelServer)
-        disable_history_checks(alliance)
-        updates.apply_changes(alliance, active_version=5)
-        wait_for_publication(alliance)
-        operator = alliance.operators[0]
-        operator.crash()
-        alliance.manifest = msgspec.structs.replace(alliance.manifest, active_version=6)
-        operator.start()
-        alliance.simulation.run_for(2)
-        assert select_version(alliance, operator) == "unconfirmed"
-
-        updates.apply_changes(alliance, active_version=6)
-        latest_version = wait_for_publication(alliance).round_number
-        alliance.simulation.run_for(1)
-
         assert select_version(alliance, operator) == latest_version

@@ -80,7 +80,7 @@ def start_alliance(data_operator_count, active_version=6, operator_count=10):
 
 
 @pytest.mark.parametrize(
-    ("data_operator_count", "active_version"), [(1, 5), (1, 6), (5, 6), (1, 7), (5, 7)]
+    ("data_operator_count", "active_version"), [(1, 6), (5, 6), (1, 7), (5, 7)]
 )
 def test_sums_have_no_gradient_while_few_operators_train(
     gradient_count_by_round, data_operator_count, active_version
@@ -243,7 +243,7 @@ def test_trainers_that_time_out_do_not_form_the_quorum(gradient_count_by_round, 
         assert max(gradient_count_by_round.values()) < 0.8
 
 
-@pytest.mark.parametrize("active_version", [5, 6, 7])
+@pytest.mark.parametrize("active_version", [6, 7])
 def test_trainers_that_start_to_fail_leave_no_single_gradient(
     gradient_count_by_round, monkeypatch, active_version
 ):
@@ -277,7 +277,7 @@ def test_headers_have_sample_counts(gradient_count_by_round, monkeypatch):
         counts.extend(report.sample_count for report in reports.values())
 
     monkeypatch.setattr(GradientQuorum, "record_manifest", record_counts)
-    with start_alliance(1, active_version=5) as alliance:
+    with start_alliance(1, active_version=6) as alliance:
         run_rounds(alliance, 2)
 
     assert counts and None not in counts

@@ -9,8 +9,6 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
-from cerise.config.cluster_version import MAX_CLUSTER_VERSION
-from cerise.config.version_rules import converts_block_unit
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
 from cerise.learning.history.registry import FirstRounds
@@ -172,7 +170,6 @@ class SiteAccounts:
         # It has the first round in which sites trained without a ledger, until one charges it.
         self._daily_round_path = get_ledger_path(data_directory).with_name("daily-round")
         self._last_round = -1
-        self.active_version = MAX_CLUSTER_VERSION
 
     def charge_round(self, round_number: int, random: SecureRandom) -> ChargedRound:
         """Durably charge `round_number`, unless that or a later round is already charged.
@@ -183,12 +180,6 @@ class SiteAccounts:
         ledger = self._load_ledger(is_current)
         schedule, budgets = ledger.schedule, None
         is_open = round_number > max(ledger.last_round, self._last_round)
-        if schedule.settings.unit == "block" and not converts_block_unit(self.active_version):
-            is_open = False
-            _logger.warning(
-                "the block unit is retired, so the update is only noise",
-                correction="have the authority run `cerise member activate`",
-            )
         if is_open and is_current:
             schedule = conversion.convert_schedule(schedule, round_number)
             self._adopt_history(schedule.first_round_by_site)

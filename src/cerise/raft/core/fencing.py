@@ -14,8 +14,7 @@ _RESET_LIFETIME_SECONDS = 5.0
 
 
 def uses_fences(state: MemberState) -> bool:
-    member_counts = (3, 5) if state.is_version_6_active else (3,)
-    return state.old_member_count == state.member_count in member_counts and not state.is_learner
+    return state.old_member_count == state.member_count in (3, 5) and not state.is_learner
 
 
 def find_fenced_slots(state: MemberState) -> list[int]:

@@ -87,8 +87,6 @@ class MemberState(MemberRegisters):
         self.attested_term = 0
         self.attestation_time = 0.0
         self.is_eligible = True
-        # Before that, a member of five may not know of fences.
-        self.is_version_6_active = True
         self.is_disk_stalled = False
         # `SlowdownDetector.stall_share`, as of the last tick.
         self.stall_share = 0.0

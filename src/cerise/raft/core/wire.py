@@ -1,7 +1,6 @@
 """The frames of Append and AppendResponse, which have fixed headers (docs/formats.md).
 
-Kernels read and write these frames in place. Python converts them for its rare paths, and for
-cluster version 5, which sends every message as MessagePack.
+Kernels read and write these frames in place. Python converts them for its rare paths.
 """
 
 import struct

@@ -93,7 +93,6 @@ class RaftDriver:
         get_name: Callable[[int], str] = "slot {}".format,
         has_free_disk: Callable[[], bool] = lambda: True,
         destination_count: int = 0,
-        is_version_6_active: Callable[[], bool] = lambda: True,
         uses_io_uring: bool = True,
     ) -> None:
         self._loop = asyncio.get_running_loop()
@@ -102,7 +101,6 @@ class RaftDriver:
         self._get_tls_context = get_tls_context
         self._options = options
         self.has_free_disk = has_free_disk
-        self._is_version_6_active = is_version_6_active
         self._links: dict[int, Link] = {}
         self._connections: dict[int, Connection] = {}
         # New connections whose slot has another one, which is being probed.
@@ -134,7 +132,7 @@ class RaftDriver:
         self.read_loop_times = self._loop_timer.read_times
         self.schedule_step = self.engine.request_pass
         queue = write_queue.WriteQueue(uses_ring=uses_io_uring)
-        self._log = SegmentedLog(self._directory, queue, self._log_scheduler, is_version_6_active)
+        self._log = SegmentedLog(self._directory, queue, self._log_scheduler)
         for descriptor in queue.descriptors:
             self.engine.add_descriptor(descriptor)
         try:
@@ -170,7 +168,6 @@ class RaftDriver:
     def update_peers(self, own_slot: int, peer_by_slot: Mapping[int, RaftPeer]) -> None:
         """Adopt the members' addresses and the learners. A learner may get a member's slot."""
         state = self.member.state
-        state.is_version_6_active = self._is_version_6_active()
         if own_slot != state.slot:
             # No message for the learner's slot may reach the member.
             self._set_peers({})
@@ -219,12 +216,8 @@ class RaftDriver:
         self._send_payload(slot, MESSAGE_KIND, encode_message(message))
 
     def send_frame(self, slot: int, kind: int, payload: bytes) -> None:
-        """Convert the frame for cluster version 5. After activation the engine sends all others."""
-        if self._is_version_6_active():
-            self._send_payload(slot, kind, payload)
-            self.raft_loop.send_through(self.engine.frames, self.engine.flush_stage)
-        else:
-            self.send_message(slot, decode_frame(kind, payload))
+        self._send_payload(slot, kind, payload)
+        self.raft_loop.send_through(self.engine.frames, self.engine.flush_stage)
 
     def set_timer(self, _deadline_seconds: float) -> None:
         """The engine takes the deadline, like the pause of the input, from its next step."""

@@ -54,7 +54,6 @@ def create_driver(
         get_name=name_by_slot.__getitem__,
         has_free_disk=lambda: context.has_free_disk,
         destination_count=destination_count,
-        is_version_6_active=lambda: context.alliance.active_version >= 6,
     )
 
     def update_peers(alliance: Alliance) -> None:

@@ -3,7 +3,7 @@
 import shutil
 import sys
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,21 +12,17 @@ from msgspec.structs import replace
 from cerise.errors import StorageError
 from cerise.files import sync_directory
 from cerise.paths import path_exists
-from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.raft.core.log import HardState, LogWrite, RaftLog
-from cerise.raft.core.messages import MAX_ENTRY_BYTES, DiskState, LogPosition, Record
-from cerise.raft.interface import Entry, Snapshot
+from cerise.raft.core.messages import MAX_ENTRY_BYTES, DiskState, Record
 from cerise.raft.storage.clock_offset import CLOCK_OFFSET_NAME
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.inspection import (
     CorruptFileError,
     StorageReport,
     check_log_exists,
-    inspect_storage,
     read_storage,
 )
 from cerise.raft.storage.segments import append_hard_state, append_write, replay_segments
-from cerise.raft.storage.snapshots import SnapshotStore
 
 # 2025-01-01T00:00:00Z. Epochs counted in seconds from here fit 31 bits until 2093.
 _EPOCH_ORIGIN_SECONDS = 1_735_689_600
@@ -45,9 +41,6 @@ class CommitRecord(NamedTuple):
 
 # Returns None for a payload that records no commit index.
 CommitRecordDecoder = Callable[[bytes], CommitRecord | None]
-# Takes the directory of a snapshot's files, of which some are corrupt, the snapshot and the
-# committed entries after it. Returns a snapshot without files, of what no other group can restore.
-SnapshotSalvager = Callable[[Path, Snapshot, Iterable[Entry]], Snapshot]
 
 
 def choose_next_epoch(epoch: int, now_seconds: float) -> int:
@@ -84,39 +77,6 @@ def create_forced_write(
     return LogWrite(hard_state, end.log_index, end.term, records)
 
 
-def _has_corrupt_file(directory: MemberDirectory) -> bool:
-    try:
-        inspect_storage(directory.path)
-    except CorruptFileError:
-        return True
-    return False
-
-
-def _salvage_state(
-    directory: MemberDirectory,
-    salvage_snapshot: SnapshotSalvager,
-    decode_commit_record: CommitRecordDecoder | None,
-) -> tuple[LogPosition, Snapshot] | None:
-    store = SnapshotStore(directory)
-    _, hard_state, log = read_storage(
-        directory.path, verify_contents=False, max_cached_bytes=sys.maxsize
-    )
-    metadata = store.read_metadata()
-    # A log time that is ahead must not survive.
-    if metadata is None or log.last_time_ms > 1000 * time.time() + MAX_TIME_ERROR_MS:
-        return None
-    write = create_forced_write(hard_state, log, decode_commit_record)
-    end_index = write.previous_index if write.records else log.last_index
-    records, _ = log.get_records(log.first_cached_index, sys.maxsize)
-    entries = (
-        Entry(log_index, record.term, record.time_ms, record.payload)
-        for log_index, record in enumerate(records, log.first_cached_index)
-        if log_index <= end_index
-    )
-    snapshot = salvage_snapshot(directory.files_directory, store.read_snapshot(metadata), entries)
-    return log.get_position(snapshot.log_index), snapshot
-
-
 def force_recover(
     path: Path,
     *,
@@ -124,15 +84,13 @@ def force_recover(
     discard_log: bool = False,
     requires_log: bool = True,
     decode_commit_record: CommitRecordDecoder | None = None,
-    salvage_snapshot: SnapshotSalvager | None = None,
 ) -> StorageReport:
     """Declare the stopped member's directory `path` authoritative, and return what it holds.
 
     Whatever the group acknowledged after `last_index` is lost. Every other slot must then start
     with an empty directory; the group elects a leader once all of them run. With `discard_log`
-    the log and the snapshot are set aside, and the new epoch starts empty, or with the result of
-    `salvage_snapshot` if a file is corrupt. With `decode_commit_record` the log, and the report,
-    end at the last entry known to be committed.
+    the log and the snapshot are set aside, and the new epoch starts empty. With
+    `decode_commit_record` the log, and the report, end at the last entry known to be committed.
     """
     directory, replacement = MemberDirectory(path), MemberDirectory(path / "replacement")
     # An interrupted call may have set aside any part of the log and the snapshot.
@@ -161,7 +119,6 @@ def force_recover(
                 f"{error}; choose another survivor, or start this node once so that it sets "
                 "the damaged part aside"
             ) from error
-        is_repeated = hard_state.disk_state is DiskState.FORCED
         hard_state = create_forced_state(hard_state, time.time())
         write = create_forced_write(hard_state, log, None if discard_log else decode_commit_record)
         if write.records:
@@ -171,18 +128,6 @@ def force_recover(
                 last_index=write.previous_index,
                 last_time_ms=write.records[0].time_ms,
             )
-        salvaged = None
-        if discard_log and salvage_snapshot and (is_repeated or _has_corrupt_file(directory)):
-            salvaged = _salvage_state(surviving_directory, salvage_snapshot, decode_commit_record)
-        if salvaged is not None:
-            end = salvaged[0]
-            report = replace(
-                report,
-                last_term=end.term,
-                last_index=end.log_index,
-                last_time_ms=end.time_ms,
-                is_salvaged=True,
-            )
         if is_dry_run:
             return report
         if discard_log:
@@ -191,13 +136,9 @@ def force_recover(
             if path_exists(replacement.path) and not is_resumed:
                 shutil.rmtree(replacement.path)
             replacement.create()
-            if salvaged is not None and not is_resumed:
-                SnapshotStore(replacement).save_snapshot(hard_state.epoch, *salvaged, None)
             append_hard_state(replacement.log_directory, hard_state)
             directory.quarantine_paths(sorted(directory.log_directory.iterdir()))
             directory.quarantine_files()
-            if salvaged is not None:
-                SnapshotStore(directory).save_snapshot(hard_state.epoch, *salvaged, None)
         # No peer will replace what was set aside, so the end of recovery must not delete it.
         if path_exists(directory.quarantine_directory):
             directory.quarantine_directory.rename(path / f"damaged-before-{hard_state.epoch}")

@@ -27,8 +27,6 @@ class StorageReport(msgspec.Struct, frozen=True):
     last_time_ms: int
     snapshot_index: int
     snapshot_file_count: int
-    # Whether a recovery that discards the log keeps a part of the state as of `last_index`.
-    is_salvaged: bool = False
 
 
 def check_log_exists(directory: MemberDirectory) -> None:

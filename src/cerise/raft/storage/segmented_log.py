@@ -66,7 +66,7 @@ class SegmentedLog:
         directory: MemberDirectory,
         queue: WriteQueue,
         scheduler: Scheduler,
-        uses_parity: Callable[[], bool],
+        uses_parity: Callable[[], bool] = lambda: True,
     ) -> None:
         self._directory = directory
         self._queue = queue

@@ -15,8 +15,8 @@ from cerise.reservations.state.state_machine import StateMachine
 
 
 def _has_underivable_results(machine: StateMachine) -> bool:
-    """Return whether version 5 is active, or has left a hold, which has no time."""
-    if not protects_outcomes(machine.log_version):
+    """Return whether the last entry is before version 6, or one has left a hold without a time."""
+    if not protects_outcomes(machine.entry_version):
         return True
     return not machine.select_pending_shifts()["acceptance_offset_ms"].all()
 

@@ -61,7 +61,7 @@ class Proposer:
         return self._path.stages.propose(self._buffer)
 
     def _propose_rare_entry(self) -> bytes | None:
-        """Return an entry with commands, changes or a configuration, or one of version 5."""
+        """Return an entry with commands, changes or a configuration."""
         if self._status.clock_state == "unknown":
             return None
         sources, entry, commands = self._path.sources, self._buffer, self._commands

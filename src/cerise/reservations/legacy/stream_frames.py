@@ -1,4 +1,8 @@
-"""Converts between the MessagePack stream frames of cluster version 5 and `peers/frame.py`."""
+"""Reads the MessagePack stream frames of release 0.5.0, and converts them for `peers/frame.py`.
+
+That release sends them under cluster version 6 too, until its log has an entry of that version. A
+new or recovered region needs its peers to read them before it can write that entry.
+"""
 
 import struct
 
@@ -9,19 +13,13 @@ from cerise.config.cluster_version import FIRST_CLUSTER_VERSION
 from cerise.raft.core.clock import ClockReading
 from cerise.reservations.peers.frame import (
     CLOCK_FRAME_DTYPE,
-    CLOCK_FRAME_SIZE,
     FRAME_MARKER,
     HEADER_DTYPE,
-    HEADER_SIZE,
     FrameType,
     join_hints,
-    split_hints,
 )
-from cerise.reservations.state.batch import Chunk, encode_message
+from cerise.reservations.state.batch import Chunk
 from cerise.transport import ProtocolError
-
-# Below the epochs of any stream and of an empty inbox, so that a clock frame changes neither.
-_NO_EPOCHS = (-2, -2)
 
 
 class ReceiverState(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -85,35 +83,3 @@ def _join_frame(frame: StreamFrame) -> bytes:
         *(progress.next_sequence, progress.sent_ms, progress.echoed_ms or 0),
     )
     return b"".join([header, chunk.messages, hints])
-
-
-def convert_to_version_5(payload: bytes, term: int) -> bytes:
-    """Reverse `convert_from_version_5`, for a frame of the leader of `term`."""
-    if len(payload) == 0:
-        return payload
-    if len(payload) == CLOCK_FRAME_SIZE:
-        _, _, sender, time_ms, unconfirmed_time_ms = _CLOCK_FRAME.unpack(payload)
-        chunk = Chunk(sender, _NO_EPOCHS, 0, 0, 0, 0, memoryview(b""))
-        reading = ClockReading(max(time_ms, 0), unconfirmed_time_ms)
-        frame = StreamFrame(term, chunk, None, reading, objection_time_ms=max(-time_ms, 0))
-        return encode_message(frame)
-    values = _HEADER.unpack_from(payload)
-    sender, log_version, region_count, has_echo, _, message_size, _, term = values[2:10]
-    received_sequence, trimmed_sequence, first_sequence, applied_sequence = values[12:16]
-    running_hash, received_hash = values[16:18]
-    next_sequence, sent_ms, echoed_ms = values[20:]
-    hint_offset = HEADER_SIZE + message_size
-    chunk = Chunk(
-        sender,
-        values[10:12],
-        received_sequence,
-        trimmed_sequence,
-        first_sequence,
-        running_hash,
-        memoryview(payload)[HEADER_SIZE:hint_offset],
-        applied_sequence,
-    )
-    hints = split_hints(payload[hint_offset:]) or None
-    state = ReceiverState(received_hash, values[18:20], region_count)
-    progress = StreamProgress(next_sequence, sent_ms, echoed_ms if has_echo else None)
-    return encode_message(StreamFrame(term, chunk, hints, None, log_version, state, progress))

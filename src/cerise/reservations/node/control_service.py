@@ -253,7 +253,7 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
         _check_rebuilt(machine, "change")
         check_regions_restored(call, machine)
         if isinstance(change, control.LimitSetting):
-            check_limit_form(change, machine.entry_version)
+            check_limit_form(change)
         if isinstance(change, control.LimitSetting) and change.caller_time_ms != 0:
             _check_caller_time(leader.status.get_time_ms(), change)
             reply = partial(_reply_in_caller_time, machine, change, reply)

@@ -5,7 +5,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from cerise.config.version_rules import applies_version_7_rules, stores_line_changes_at_peers
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.errors import UnavailableError
 from cerise.protocol import control
 from cerise.reservations.leader.leader import RegionLeader
@@ -38,18 +38,6 @@ def _create_receipt_check(machine: StateMachine, change: control.LineChange) -> 
     )
 
 
-def _create_marker_check(machine: StateMachine, leader: RegionLeader) -> _ReceiptCheck:
-    """In cluster version 5, one peer with a change's marker can reveal a rollback that loses it."""
-    peers = leader.peers
-    markers = {peer: machine.streams.get_positions(peer)[1] for peer in peers.channel_peers}
-
-    def check_markers() -> tuple[set[int], bool]:
-        receivers = {peer for peer, end in markers.items() if peers.is_acknowledged(peer, end)}
-        return receivers, bool(receivers)
-
-    return check_markers
-
-
 def reply_after_receipts(
     machine: StateMachine,
     leader: RegionLeader,
@@ -79,8 +67,6 @@ def reply_after_receipts(
             status = result.status if has_quorum else "pending"
             reply(replace(result, status=status, stored=has_quorum if is_cap(change) else None))
 
-    is_stored = stores_line_changes_at_peers(machine.log_version)
-    may_restrict = isinstance(change, control.SetLimit | control.SetClosed | control.SetQuota)
     is_sent = result.status == "applied" or is_cap(change)
     if result.status == "refused":
         # One from before cluster version 7 has no tombstone, until the leader has committed one.
@@ -88,12 +74,8 @@ def reply_after_receipts(
         if not is_sent and applies_version_7_rules(machine.entry_version):
             reply(UnavailableError(_UNSTORED_REFUSAL))
             return
-    if not is_sent or not (is_stored or may_restrict):
+    if not is_sent:
         reply(result)
         return
-    check_receipts = (
-        _create_receipt_check(machine, change)
-        if is_stored
-        else _create_marker_check(machine, leader)
-    )
+    check_receipts = _create_receipt_check(machine, change)
     check_progress(waited_tick_count, is_leading=True)

@@ -8,7 +8,6 @@ import numpy as np
 from cerise.config.topology import MAX_OPERATOR_COUNT, MAX_REGION_COUNT
 from cerise.native.buffers import create_sparse_array
 from cerise.native.frames import FrameQueue
-from cerise.native.reference import create_reference
 from cerise.native.registers import create_dtype, view_as_record
 from cerise.native.stages import StageTable
 from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, NO_REGION
@@ -39,7 +38,6 @@ from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.statistics import Statistics
 from cerise.reservations.table.layout import RING_LENGTH, Hints, State
 
-_LEGACY_QUEUE_SIZE = 8 << 20
 _INBOX_DTYPE, _CHANNEL_DTYPE = create_dtype(Inbox), create_dtype(Channel)
 # The shifts of a longer backlog are in files at both ends.
 _MAX_RECENT_BACKLOG_COUNT = 2**18
@@ -53,14 +51,12 @@ def create_peers(
     control: Control, state: State, shared: SharedArrays, statistics: Statistics, frames: FrameQueue
 ) -> Peers:
     """Return the arrays of a replica that has heard of no peer and does not lead."""
-    legacy_data = _create_sparse(np.uint8, _LEGACY_QUEUE_SIZE)
     peers = Peers(
         view_as_record(control),
         state,
         shared,
         statistics,
         frames,
-        create_reference(FrameQueue(np.zeros(1, np.int64), frames.destinations, legacy_data)),
         StageTable(1),
         inboxes=np.zeros(MAX_REGION_COUNT, _INBOX_DTYPE),
         headers=np.zeros(MAX_REGION_COUNT, HEADER_DTYPE),

@@ -18,7 +18,6 @@ from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE
 STREAM_FRAME_KIND = 34
 # No MessagePack value starts with this byte, and so no frame of an earlier version does.
 FRAME_MARKER = 0xC1
-FIRST_FIXED_HEADER_VERSION = 6
 MAX_FRAME_MESSAGE_COUNT = 8192
 MAX_FRAME_KEY_COUNT = 256
 MESSAGE_SIZE = MESSAGE_DTYPE.itemsize

@@ -153,8 +153,6 @@ class Peers(NamedTuple):
     shared: SharedArrays
     statistics: Statistics
     frames: FrameQueue
-    # It takes the place of `frames` before cluster version 6, and Python converts its content.
-    legacy_frames: FrameQueue
     stages: Any
     inboxes: Records
     # The latest frame of the peer's latest known leader. Before the first, its leader is (-1, -1).

@@ -15,7 +15,6 @@ from cerise.config.cluster_version import (
 )
 from cerise.config.failover import derive_failover_timers
 from cerise.native.buffers import copy_to_array
-from cerise.native.frames import take_frames
 from cerise.native.reference import create_reference, update_reference
 from cerise.native.stages import NO_DATA, OK, Stage
 from cerise.protocol.codes import NO_REGION
@@ -23,7 +22,7 @@ from cerise.raft.core.clock import ClockReading
 from cerise.raft.shared import SharedArrays
 from cerise.reservations.destinations import get_peer_destination
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.legacy.stream_frames import convert_from_version_5, convert_to_version_5
+from cerise.reservations.legacy.stream_frames import convert_from_version_5
 from cerise.reservations.peers import channels, receiving, sending
 from cerise.reservations.peers.allocation import create_peers, reset_channel, reset_term
 from cerise.reservations.peers.frame import (
@@ -146,7 +145,7 @@ class PeerStreams:
             raise ProtocolError(f"region {peer} sent a stream frame with invalid {part}")
         if self.control.channel_mask >> peer & 1:
             self._compare_spilled_hash(peer)
-        self._flush_frames()
+        self._host.flush_frames()
 
     def send_new_messages(self) -> None:
         """Send what the entries that Python has just applied have put in the outboxes."""
@@ -154,7 +153,7 @@ class PeerStreams:
         if self._machine.streams.epochs != self._epochs:
             self._open_channels()
         sending.send_new_messages(self.arrays, self._host.get_monotonic_seconds())
-        self._flush_frames()
+        self._host.flush_frames()
 
     def finish_tick(self, now: float, is_closed: bool = False) -> float:
         """Do what `timers.handle_tick` leaves to Python. Return when that is due again.
@@ -168,7 +167,7 @@ class PeerStreams:
                 self._compare_spilled_hash(peer)
                 self._send_spilled_messages(peer, now)
         self._send_due_hints(now, is_closed)
-        self._flush_frames()
+        self._host.flush_frames()
         return now if has_spilled or self._hint_groups else self._next_hint_seconds
 
     def _send_due_hints(self, now: float, is_closed: bool) -> None:
@@ -212,7 +211,7 @@ class PeerStreams:
         for peer in range(len(self._alliance.topology.regions)):
             for slot in self._alliance.list_leader_slots(peer) * (peer != self._machine.region):
                 sending.send_frame(self.arrays, get_peer_destination(peer, slot), frame)
-        self._flush_frames()
+        self._host.flush_frames()
 
     def get_reading(self, peer: int) -> tuple[ClockReading, float]:
         """Return the peer's latest reading of this term, and the time of its arrival."""
@@ -338,9 +337,3 @@ class PeerStreams:
             if not sending.send_messages(self.arrays, peer, slot, start, messages, hashes, now):
                 return
             start += len(messages)
-
-    def _flush_frames(self) -> None:
-        for destination, _, payload in take_frames(self._arrays.legacy_frames):
-            frame = copy_to_array(convert_to_version_5(payload, self.control.term))
-            sending.forward_frame(self.arrays, destination, frame)
-        self._host.flush_frames()

@@ -29,7 +29,6 @@ def load_peer_kernels(state: State) -> Peers:
         (sending.send_messages, 0, 0, 0, peers.messages, hashes, 0.0),
         (sending.find_unsent_range, 0, 0, 0.0),
         (sending.send_frame, 0, NO_DATA),
-        (sending.forward_frame, 0, NO_DATA),
         (channels.count_backlog, 0),
         (channels.detect_rollback,),
         (channels.find_spilled_acknowledgement, 0),

@@ -31,7 +31,6 @@ from cerise.reservations.peers.frame import (
 from cerise.reservations.peers.inbox import add_frame
 from cerise.reservations.peers.layout import NO_SLOT, PREFETCH_STAGE, Peers
 from cerise.reservations.peers.sending import (
-    has_fixed_headers,
     is_awaited,
     send_frame,
     send_to_replica,
@@ -47,8 +46,6 @@ _NOTICE_INTERVAL_SECONDS = 0.01
 def handle_frame(peers: Peers, frame: Bytes, source: int, _kind: int, now_ns: int) -> int:
     """The frame stage. Python gets malformed frames too, so that it can name their error."""
     peer, slot = divmod(source, MAX_SLOT_COUNT)
-    if not has_fixed_headers(peers):
-        return NEEDS_PYTHON
     if len(frame) >= HEADER_SIZE:
         header = get_header(frame)
         is_spilled = has_channel(peers, peer) and acknowledges_spilled_message(peers, peer, header)

@@ -19,7 +19,6 @@ from cerise.reservations.capacity.work import compute_message_cost
 from cerise.reservations.destinations import get_peer_destination, get_spare_destination
 from cerise.reservations.peers.channels import get_old_window_count, has_channel
 from cerise.reservations.peers.frame import (
-    FIRST_FIXED_HEADER_VERSION,
     FRAME_MARKER,
     HEADER_SIZE,
     MESSAGE_SIZE,
@@ -41,19 +40,13 @@ _OLD_BACKLOG_SECONDS = 3.0
 _MAX_UNSENT_SIZE = 4 << 20
 
 
-@compile_subroutine
-def has_fixed_headers(peers: Peers) -> Any:
-    return peers.state.registers[0].entry_version >= FIRST_FIXED_HEADER_VERSION
-
-
 @compile_loop_kernel
 def send_frame(peers: Peers, destination: int, frame: Bytes) -> bool:
     """Return False, and send nothing, if the connection is down or congested."""
     connection = peers.frames.destinations[destination]
     if not connection.is_connected or connection.backlog_size >= _MAX_UNSENT_SIZE:
         return False
-    queue = peers.frames if has_fixed_headers(peers) else peers.legacy_frames
-    return append_frame(queue, destination, STREAM_FRAME_KIND, frame)
+    return append_frame(peers.frames, destination, STREAM_FRAME_KIND, frame)
 
 
 @compile_cold_subroutine
@@ -248,14 +241,8 @@ def send_hints(peers: Peers, hints: Bytes, now: float) -> None:
 def send_keys(peers: Peers, peer: int, keys: Bytes, now: float) -> None:
     """Ask the peer's leader to prefetch the rows of up to MAX_FRAME_KEY_COUNT own shifts."""
     slot = peers.inboxes[peer].leader_slot
-    if has_channel(peers, peer) and slot != NO_SLOT and has_fixed_headers(peers):
+    if has_channel(peers, peer) and slot != NO_SLOT:
         _start_frame(peers, peer, peers.channels[peer].acknowledged_sequence, now)
         get_header(peers.outgoing).key_size = len(keys)
         copy_bytes(peers.outgoing, HEADER_SIZE, keys)
         _finish_frame(peers, peer, slot, now)
-
-
-@compile_loop_kernel
-def forward_frame(peers: Peers, destination: int, frame: Bytes) -> None:
-    """Send a frame of `peers.legacy_frames` that Python has converted."""
-    append_frame(peers.frames, destination, STREAM_FRAME_KIND, frame)

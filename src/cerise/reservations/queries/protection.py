@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 
-from cerise.config.version_rules import accepts_at_hold_time, protects_outcomes
 from cerise.protocol.codes import Status
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows
@@ -70,13 +69,11 @@ def create_decision_check(machine: StateMachine, selection: Selection) -> Callab
             awaited_keys.intersection_update(list_keys())
         return not awaited_keys
 
-    awaited_keys = list_keys() if accepts_at_hold_time(machine.log_version) else set()
+    awaited_keys = list_keys()
     return is_decided
 
 
 def _list_pending_replacements(machine: StateMachine, selection: Selection) -> set[tuple[int, ...]]:
-    if not protects_outcomes(machine.log_version):
-        return set()
     of_sites = Selection(
         source=machine.region,
         operator_index=selection.operator_index,

@@ -9,7 +9,7 @@ from cerise.config.reservations import MIN_VOTE_DELAY_BOUND_MS
 from cerise.config.routes import Route, compute_routes
 from cerise.config.sharing import SharingSettings
 from cerise.config.topology import LAST_INTERFACE_COUNTER, Interface
-from cerise.config.version_rules import applies_version_7_rules, takes_epochs_from_manifest
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.protocol.control import Excess, LineChange
 from cerise.protocol.records import (
     REQUEST_DTYPE,
@@ -71,8 +71,6 @@ def create_configuration(alliance: Alliance, region: int) -> Configuration:
         topology.reservations.retention_seconds,
         topology.sharing,
     )
-    if not takes_epochs_from_manifest(alliance.active_version):
-        return configuration
     if applies_version_7_rules(alliance.active_version):
         indexes = tuple(index for index, each in enumerate(topology.operators) if not each.active)
         configuration = replace(configuration, inactive_operator_indexes=indexes)

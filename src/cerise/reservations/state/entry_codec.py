@@ -127,8 +127,6 @@ def _compute_buffer_size(batch: Batch) -> int:
 
 
 def encode_batch(batch: Batch) -> bytes:
-    if not has_fixed_entry_header(batch.format_version):
-        return legacy.encode_entry(batch)
     entry = np.empty(_compute_buffer_size(batch), np.uint8)
     writer.start_entry(
         entry, batch.format_version, batch.epoch, batch.unreachable_mask, batch.commit_index
@@ -161,16 +159,11 @@ def finish_entry(
     invalid_changes: Sequence[LineChange] = (),
     old_refusals: Sequence[Refusal] = (),
 ) -> bytes:
-    """Return the payload of what `entry/writer.py` has written to `entry`, and of the rest.
-
-    If its version is 5, the payload has that version's format.
-    """
+    """Return the payload of what `entry/writer.py` has written to `entry`, and of the rest."""
     content = _RareContent(
         configuration, list(commands), list(changes), list(invalid_changes), list(old_refusals)
     )
     entry = entry[: writer.get_entry_size(entry)]
-    if not has_fixed_entry_header(entry.item(1)):
-        return legacy.encode_entry(_decode_entry(entry, content))
     if content != _NO_RARE_CONTENT:
         fields = msgspec.structs.astuple(content)
         data = copy_to_array(encode_message(fields if old_refusals else fields[:-1]))
@@ -205,8 +198,8 @@ def _decode_chunk(sender: int, prefix: memoryview, messages: memoryview) -> Chun
     return Chunk(sender, epochs, received, trimmed, first, running_hash, messages, applied_sequence)
 
 
-def _decode_entry(entry: Bytes, content: _RareContent = _NO_RARE_CONTENT) -> Batch:
-    unpacked = _unpack_entry(entry)
+def _decode_entry(entry: Bytes) -> Batch:
+    unpacked, content = _unpack_entry(entry), _NO_RARE_CONTENT
     chunks, commands, requests, resumptions = [], [], [], []
     hints, deferred_sequences, rows, read_timestamps = {}, {}, [], []
     for kind, subject, command, prefix, data in _iterate_sections(unpacked.data):
@@ -280,4 +273,6 @@ def decode_commit_record(payload: bytes) -> CommitRecord | None:
     # The dropped entries may include the first one with the epoch or the configuration.
     header = batch.format_version, batch.epoch, batch.configuration, batch.unreachable_mask
     empty_batch = Batch(*header, [], [], [], memoryview(b""), commit_index=batch.commit_index)
-    return CommitRecord(batch.commit_index, encode_batch(empty_batch))
+    is_legacy = not has_fixed_entry_header(batch.format_version)
+    encode = legacy.encode_empty_entry if is_legacy else encode_batch
+    return CommitRecord(batch.commit_index, encode(empty_batch))

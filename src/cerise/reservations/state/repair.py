@@ -47,8 +47,6 @@ _PAGE_ROW_COUNT = 16_384
 # More corrupt pages than this are fetched with one query.
 _MAX_QUERY_COUNT = 16
 _MAX_OTHER_REPLICA_COUNT = 4
-# A repair uses no later field of a Selection, and cluster version 5 refuses a longer array.
-_SENT_SELECTION_FIELD_COUNT = 16
 _logger = structlog.get_logger(__name__)
 
 # A repair yields functions that start a step and pass its result, or None, to their argument.
@@ -252,8 +250,7 @@ class Repairer:
         machine = self._machine
         epoch = machine.streams.get_own_epoch()
         call = FetchRecords(epoch, min_timestamp, selection, start_key, self._position)
-        fields = selection[:_SENT_SELECTION_FIELD_COUNT]
-        request = msgspec.msgpack.encode(msgspec.structs.replace(call, selection=fields))
+        request = msgspec.msgpack.encode(call)
 
         def call_members(remaining_count: int, finish_step: Callable[[Any], None]) -> None:
             def handle_result(data: bytes | None) -> None:

@@ -11,7 +11,6 @@ import numpy as np
 from cerise.config.version_rules import (
     applies_version_7_rules,
     stores_line_changes_at_peers,
-    takes_epochs_from_manifest,
 )
 from cerise.protocol.control import ChangeRecord, Excess, LineChange
 from cerise.protocol.records import view_bytes
@@ -41,7 +40,7 @@ from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.row_files import read_filters
 from cerise.reservations.store.sealed_file import FileInfo, SealedFile
 from cerise.reservations.store.shift_store import ShiftStore
-from cerise.reservations.table.layout import VERSION_5_REGISTER_COUNT, VERSION_6_REGISTER_COUNT
+from cerise.reservations.table.layout import VERSION_6_REGISTER_COUNT
 
 _MAX_COMPRESSED_ROW_BYTE_COUNT = 256 << 10
 _PART_SIZE = 256 << 10
@@ -97,8 +96,7 @@ def create_image(machine: StateMachine) -> Image:
     # A reader of an earlier version fails on further registers.
     if not applies_version_7_rules(machine.log_version):
         del registers[VERSION_6_REGISTER_COUNT:]
-    if not takes_epochs_from_manifest(machine.log_version):
-        del registers[VERSION_5_REGISTER_COUNT:]
+    # A replica can take a snapshot before it has applied its first entry of version 6.
     has_line_image = stores_line_changes_at_peers(machine.entry_version)
     counters = lines.list_counters()
     return Image(

@@ -3,7 +3,6 @@
 import re
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.config.version_rules import stores_line_changes_at_peers
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol.changes import remove_sender
 from cerise.protocol.codes import (
@@ -58,8 +57,8 @@ def check_texts(change: LineChange) -> None:
         check_range(f"length of {name}", len(getattr(change, name)), 0, MAX_TEXT_LENGTH)
 
 
-def check_limit_form(change: LimitSetting, log_version: int) -> None:
-    """Raise InputError if no entry of `log_version` can hold `change`, even as an invalid one."""
+def check_limit_form(change: LimitSetting) -> None:
+    """Raise InputError if no entry can hold `change`, even as an invalid one."""
     if isinstance(change, OfferSink):
         for name in ("name", "contract", "operator_indexes"):
             check_range(f"length of {name}", len(getattr(change, name) or ()), 0, MAX_TEXT_LENGTH)
@@ -78,12 +77,6 @@ def check_limit_form(change: LimitSetting, log_version: int) -> None:
             previous_end = end
     elif change.schedule is not None:
         raise InputError("schedule is only set in the audit trail; omit it")
-    elif not (change.cap or isinstance(change, OfferSink)):
-        return
-    if not stores_line_changes_at_peers(log_version):
-        raise InputError(
-            "caps, schedules and sinks need cluster version 6; run `cerise member activate` first"
-        )
 
 
 def check_regions_restored(change: LineChange, machine: StateMachine) -> None:

@@ -116,7 +116,6 @@ REGISTERS_DTYPE = np.dtype(
         ("first_report_ms", "<i8"),
     ]
 )
-VERSION_5_REGISTER_COUNT = REGISTERS_DTYPE.fields["max_vote_delay_ms"][1] // 8  # type: ignore[index]
 VERSION_6_REGISTER_COUNT = REGISTERS_DTYPE.fields["forgotten_total_timestamp"][1] // 8  # type: ignore[index]
 
 CELL_DTYPE = np.dtype(

@@ -15,7 +15,6 @@ from prometheus_client import Counter, Gauge
 
 from cerise.concurrency import run_until_first
 from cerise.config.alliance import read_manifest
-from cerise.config.version_rules import attests_models
 from cerise.errors import AuthorizationError
 from cerise.identity.tokens import Principal, TokenRole
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
@@ -65,9 +64,6 @@ class ModelServer:
         self._signer = create_signer(context)
         self._models: deque[_Model] = deque(maxlen=protocol.MAX_MODEL_AGE_ROUNDS + 1)
         self._published = asyncio.Event()
-        self._requires_attestations = attests_models(context.alliance.active_version)
-        self._start_round = self._get_clock_round()
-        self._start_monotonic_seconds = time.monotonic()
         self._max_earlier_version: float = math.inf
         self.last_learned_round: int | None = None
         self._reports: dict[int, _SiteReport] = {}
@@ -103,8 +99,7 @@ class ModelServer:
 
         A site with an old disk relies on the announced version to never go back to a lower one.
         Aggregators can hide a model, and the clock can be behind, so none is announced until
-        `limit_earlier_versions` permits it. A process that starts under cluster version 5 gets no
-        attested limit, and waits for a model as recent as the round of its start.
+        `limit_earlier_versions` permits it.
         """
         statement = decode_statement(certificate.payload, ModelStatement)
         if self._models and statement.round_number <= self._models[-1].version:
@@ -112,8 +107,6 @@ class ModelServer:
         statement.inference_file.verify_content(inference_data)
         digest_hex = statement.inference_file.digest.hex()
         self._models.append(_Model(statement.round_number, digest_hex, certificate, inference_data))
-        # The minimum lets a clock that was ahead at the start be corrected.
-        self._start_round = min(self._start_round, self._get_clock_round())
         self._wake_requests()
 
     def limit_earlier_versions(self, max_version: int) -> None:
@@ -143,13 +136,7 @@ class ModelServer:
 
     def _is_latest_confirmed(self) -> bool:
         """Return whether the latest model is at least any that an earlier process served."""
-        min_version = self._max_earlier_version
-        if not self._requires_attestations:
-            # A clock that was behind at the start may have been corrected since.
-            start_seconds = time.time() - (time.monotonic() - self._start_monotonic_seconds)
-            start_round = create_schedule(self._context.alliance).get_round_number(start_seconds)
-            min_version = min(min_version, max(self._start_round, start_round))
-        return bool(self._models) and self._models[-1].version >= min_version
+        return bool(self._models) and self._models[-1].version >= self._max_earlier_version
 
     def _count_sites(self) -> dict[str, int]:
         counts = dict.fromkeys(("current", "behind", "fallback", "silent"), 0)

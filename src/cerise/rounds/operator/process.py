@@ -10,7 +10,7 @@ from prometheus_client import Gauge
 
 from cerise.concurrency import limit_worker_threads, run_until_first
 from cerise.config.alliance import Alliance
-from cerise.config.version_rules import applies_version_7_rules, attests_models
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.crypto import KeyShare, RoundCipher
 from cerise.crypto.precompile import compile_kernels
 from cerise.errors import CeriseError
@@ -198,7 +198,6 @@ class Operator:
         if self._producer is not None and self._services.has_noise:
             seconds = alliance.topology.training.get_upload_delay_seconds()
             self._producer.set_release_interval(seconds)
-            self._producer.accounts.active_version = alliance.active_version
             self._services = dataclasses.replace(self._services, release_interval_seconds=seconds)
 
     async def _exchange_key_messages(self) -> None:
@@ -228,14 +227,13 @@ class Operator:
             services.restart_rule.collect_attestations(mirror.view, mirror.roster)
             if (max_round := services.restart_rule.find_max_model_round(mirror.roster)) is not None:
                 self._model_server.limit_earlier_versions(max_round)
-            is_attested = attests_models(self._context.alliance.active_version)
             contributed_round = services.record.get_latest_round("contribution")
             command = services.restart_rule.find_command(
                 mirror.view,
                 self._get_clock_round(),
                 contributed_round,
                 services.record.ledger_receipts,
-                services.record.get_latest_round("certification") if is_attested else None,
+                services.record.get_latest_round("certification"),
             )
             if command is None:
                 await mirror.changes.wait_for_change()

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.config.version_rules import applies_version_7_rules, has_fixed_entry_header
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.native.buffers import copy_bytes, view_bytes
 from cerise.native.stages import NEEDS_PYTHON
@@ -211,7 +211,7 @@ def end_proposal(sources: Sources, entry: Bytes, has_content: bool, now: float) 
 def propose_entry(sources: Sources, entry: Bytes) -> int:
     """Raft's `propose` stage."""
     registers, now = sources.leader.registers, sources.leader.raft.status.now
-    if registers.has_rare_content or not has_fixed_entry_header(registers.entry_version):
+    if registers.has_rare_content:
         return NEEDS_PYTHON
     begin_proposal(sources, entry, now)
     return end_proposal(sources, entry, registers.has_rare_content, now)

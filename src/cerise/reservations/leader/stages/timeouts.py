@@ -7,7 +7,6 @@ early if the peer seems cut off, and late if the peer is only slow.
 import math
 from typing import Any
 
-from cerise.config.version_rules import protects_outcomes
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import NO_REGION
 from cerise.reservations.host import TICK_SECONDS
@@ -41,10 +40,7 @@ def _get_witness_seconds(leader: LeaderState, peers: Peers) -> Any:
 @compile_subroutine
 def _estimate_refusal_seconds(leader: LeaderState, peers: Peers) -> Any:
     """Return the time from a timeout to its response. Other regions commit like this one."""
-    commit_seconds = leader.registers.commit_seconds
-    if not protects_outcomes(leader.registers.entry_version):
-        return commit_seconds
-    return 3 * commit_seconds + _get_witness_seconds(leader, peers)
+    return 3 * leader.registers.commit_seconds + _get_witness_seconds(leader, peers)
 
 
 @compile_subroutine

@@ -113,7 +113,6 @@ def run_timers(sources: Sources, _data: Any, now_ns: int) -> int:
         now >= registers.python_tick_seconds
         or registers.lost_peer_mask | registers.incomplete_gateway_mask != 0
         or math.isnan(leader.raft.clock.offset_ms)
-        or peers.legacy_frames.used_sizes[0] > 0
         or needs_python_tick(sources.cold)
         or _needs_witness(leader, peers)
         or detect_rollback(peers)
