@@ -90,6 +90,9 @@ def importer(tmp_path):
         ("Verbrauch Raum;1,01", "Verbrauch Raum;2,04"),
         ("Building 2 consumption;1.01", "Building 2 consumption;2.04"),
         ("Verbrauch;1.01;W Bau", "Verbrauch;2.04;W Bau"),
+        ("Energy usage for address: 120 W Main St", "Energy usage for address: 340 W Main St"),
+        ("Usage: 120 W. Main St", "Usage: 340 W. Main St"),
+        ("Charger power rating: 22 kW", "Charger power rating: 150 kW"),
         ("Total of room;1.01", "Total of room;2.04"),
         ("Total of meter: 4711 kWh", "Total of meter: 4712 kWh"),
         ("Number of meter: 4711", "Number of meter: 4712"),
@@ -364,6 +367,24 @@ def test_unknown_word_in_a_title_needs_a_decision(importer, title, word, earlier
 
     importer.import_lines(*lines, *ROWS, accept_mapping=True, **options)
     assert importer.import_lines(*lines, *format_rows(4), **options) == {name or "Wert": 4}
+
+
+@pytest.mark.parametrize(
+    ("title", "label"),
+    [
+        ("Energy to grid", "Value"),
+        ("Energy delivered to the grid", "Value"),
+        ("Register: 1-1:2.5.0", "Value"),
+        ("", "To Grid"),
+    ],
+)
+def test_direction_in_neutral_words_needs_a_decision(importer, title, label):
+    """Case `to_grid_title_is_load`."""
+    with pytest.raises(InputError):
+        importer.import_lines(title, f"start_utc;{label} [kW]", *ROWS, name="depot")
+
+    lines = "Energy from grid", "start_utc;Value [kW]", *ROWS
+    assert importer.import_lines(*lines, name="depot") == {"depot": 4}
 
 
 def test_title_with_the_stated_name_needs_no_decision(importer):

@@ -60,6 +60,8 @@ _PHRASES = {
         r"(?<![\w.])(1-\d:)?1\.(8|29)\.0(?![\w.])": "import total",
         r"(?<![\w.])(1-\d:)?1\.(8|29)\.\d(?![\w.])": "import peak",
         r"(?<![\w.])(1-\d:)?[2-8]\.(8|29)\.\d(?![\w.])": "export",
+        r"(?<![\w.])1-\d:[2-8]\.\d+\.\d+": "export",
+        r"(?<![a-z])((delivered|supplied)[ _])?(in)?to[ _]?(the[ _])?grid(?![a-z])": "export",
         r"gesamt(?=verbrauch|bezug|summe)|grand[ _]total": "total",
         r"(?<![a-z])(mid|semi|partial|super|critical)[-_ ]?(off[-_ ]?)?peak": "peak",
         r"(?<![a-z])week(day|end)(?=[ _](usage|consumption|import|energy))": "peak",

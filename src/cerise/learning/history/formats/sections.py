@@ -30,7 +30,8 @@ _COMPACT_DATE = rf"{_YEAR}(0[1-9]|1[0-2])[0-3]\d"
 _FULL_DATE = rf"({_YEAR}[-./]{_MONTH_NUMBER}[-./]{_DAY}|{_DAY}[-./]{_DAY}[-./]{_YEAR})(?![\d/-])"
 _DECIMAL = r"(\d{1,3}([.,']\d{3}){1,4}|\d{1,12})[.,]\d{1,9}(?![.,]?\d)"
 _NUMBER = rf"({_DECIMAL}|\d{{1,12}})"
-_UNIT = r"([kmg]?wh?\b|%|€|eur\b)"
+# In `120 W Main St`, the letter is no unit.
+_UNIT = r"([kmg]?wh\b|[kmg]w\b|w\b(?!\.? [^\W\d])|%|€|eur\b)"
 _TOTAL_WORD = (
     r"total|sum|summe|gesamt(verbrauch|energie|summe)?|(max|min)(imum)?|average|mittelwert|peak"
     r"|anzahl|count|rows|zeilen|records"
@@ -78,8 +79,11 @@ _VARIABLE_PARTS = (
     rf"(?P<amount_label>\b{_QUANTITY_LABEL}({_UNIT_SUFFIX})? ?([:;=] ?|(?=-?{_NUMBER} ?{_UNIT}))"
     rf"|(^|(?<=; ))({_TOTAL_WORD}) )-?({_DECIMAL}(?![:/-])|{_NUMBER}(?= ?{_UNIT}))",
     # A longer label must name a quantity and no meter. Its amount needs a unit, or else a decimal
-    # comma and a label that starts with a `_TOTAL_WORD`.
+    # comma and a label that starts with a `_TOTAL_WORD`. A power may be a rating, which tells
+    # meters apart, unless the label says that it is a statistic.
     rf"(?P<total_label>(^|(?<=; ))(?=[^;:=\d]{{0,40}}\b{_QUANTITY_LABEL})"
+    rf"((?=[^;:=\d]{{0,40}}\b({_TOTAL_WORD}|highest|lowest)\b)"
+    rf"|(?![^;:=\d]{{1,40}}[:;=] ?{_NUMBER} ?[kmg]?w\b))"
     rf"(?![^;:=\d]{{0,40}}{_METER_WORD}\b)(?P<total_word>({_TOTAL_WORD}) )?[^;:=\d]{{1,40}}[:;=] ?)"
     rf"-?({_NUMBER}(?= ?{_UNIT})|(?(total_word)[\d.]{{1,15}},\d{{1,9}}(?=;|$)|(?!)))",
     rf"(?P<count_label>\b((number|no\.?) of|anzahl( der)?|total) {_ROW_WORD} ?[:;=] ?)\d{{1,9}}\b",
