@@ -1,6 +1,6 @@
 # Review of the checks that changed after 0.5.0
 
-An independent reviewer (a model) read each test, checker and benchmark check that changed between 4b4f1c0f and 9b04d9f8, about 180 files, of which none was deleted.
+An independent reviewer (a model) read each test, checker and benchmark check that changed between 4b4f1c0f and 2a9b577f, about 200 files.
 Hunks that only add a test were skipped, and of the benchmarks that only measure, just the lines that check a result were read.
 A changed check must be as strict as before, unless it asserted a bug, or a behavior that was changed on purpose. The review also covered the exemptions that 0.5.0 had added.
 
@@ -39,6 +39,7 @@ Each of these made a test fail.
 - The load generator's nearest start is one interval later for 61 s of every 300. It only stops sending requests whose start can pass, and `past_window` stays a violation.
 - The site API's example moved its limit by an hour, and must print the same.
 - Two tests of a site's bookings wait for the booking. A running interval that was released cannot be booked again, so waiting hides nothing.
+- The end of cluster version 5 (158abbb6) deleted 14 tests of its writers, its activation and its forced recovery, and moved or replaced four. `test_recovery_cases.py` and `test_several_recoveries.py` cover backups that predate a region.
 - 76a4f634 tightens its four checks. The deferral test has three more seeds, in which its planted bug must show.
 
 ## Still weaker, and why
@@ -55,3 +56,5 @@ Each of these made a test fail.
 | The first window of a backlog may have 1,500 or 2,666 messages, instead of 500 | The window now grows with the round trip, on purpose |
 | Site tests in one process wait up to 60 s for the optimizer | They check optimal plans. `test_solver_faults.py` and the daemons' own processes cover short waits |
 | A restart of the aggregators without downtime may keep a wrong clock for a minute | A frame in flight passes that clock on. The test also runs with downtime, and its old limit |
+| The metric, the HTTP call and the preview of a line's confirmation are tested only in `test_upgrade_from_version_5.py` | That test moved there with version 5, and needs the Git history |
+| The repair of disjoint corrupt pages is an expected failure again, with one of its two layouts | Its fix lost confirmed cancellations, and was undone (19d382fb) |
