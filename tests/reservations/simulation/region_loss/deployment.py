@@ -102,7 +102,7 @@ class DiskCopy:
 class _Machine:
     """One machine's manifest, which outlasts its process. It is a `SimulatedReplica`'s grid."""
 
-    has_early_responses, handle_last_vote = False, None
+    writes_version_4, handle_last_vote = False, None
 
     def __init__(self, deployment, manifest):
         self.deployment, self.generator = deployment, deployment.generator
