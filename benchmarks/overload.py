@@ -8,6 +8,7 @@ The load generators and proxies get the other cores, so that they can offer twic
 import argparse
 import itertools
 import os
+import signal
 import tempfile
 import threading
 import time
@@ -20,7 +21,7 @@ from cerise.bench.affinity import restrict_processes
 from cerise.bench.checker.checks import find_violations
 from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.statistics import Outcomes, compute_percentile_ms
-from cerise.bench.load.record import Action, Record, save_record
+from cerise.bench.load.record import Action, Observations, Record, save_record
 from cerise.bench.load.workload import Mix, Traffic, Workload
 from cerise.bench.resources import read_scheduler_seconds
 from cerise.bench.shifts.options import RunOptions
@@ -39,8 +40,33 @@ COLUMNS = (
 class ConfinedRun(ShiftRun):
     """Samples how long each main thread has run or waited for a core."""
 
+    def __init__(
+        self, stack: ExitStack, options: RunOptions, directory: Path, arguments: argparse.Namespace
+    ) -> None:
+        self._cores = sorted(os.sched_getaffinity(0))
+        super().__init__(stack, options, directory)
+        self._arguments = arguments
+
+    def _measure_load(self, observations: Observations, snapshot_directory: Path | None) -> None:
+        """Confine the servers only once they have filled the store, which they would reject."""
+        arguments, now = self._arguments, time.monotonic()
+        core_counts = arguments.replica_cores, arguments.gateway_cores
+        threading.Timer(observations.start - 1 - now, self.confine_processes, core_counts).start()
+        if arguments.stall_seconds:
+            middle_time = (observations.start + observations.end) / 2
+            threading.Timer(middle_time - now, self.stall_replicas).start()
+        super()._measure_load(observations, snapshot_directory)
+
+    def stall_replicas(self) -> None:
+        pids = [pid for pid, role in self._role_by_pid.items() if role == "replica"]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(self._arguments.stall_seconds)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
     def confine_processes(self, replica_core_count: int, gateway_core_count: int) -> None:
-        cores = sorted(os.sched_getaffinity(0))
+        cores = self._cores
         server_count = replica_core_count + gateway_core_count
         cores_by_role = {
             "replica": cores[:replica_core_count],
@@ -135,6 +161,7 @@ def main() -> None:
     parser.add_argument("--gateways", type=int)
     parser.add_argument("--replica-cores", type=int, required=True)
     parser.add_argument("--gateway-cores", type=int, default=0, help="0 shares the replicas'")
+    parser.add_argument("--stall-seconds", type=float, default=0, help="of the replicas, halfway")
     parser.add_argument("--periods", type=int, default=6, help="rows for the burst")
     parser.add_argument("--keep", type=Path, help="directory for the binary history")
     arguments = parser.parse_args()
@@ -160,8 +187,7 @@ def main() -> None:
     samples, stop_event = [], threading.Event()
     with ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-overload-"))
-        run = ConfinedRun(stack, options, Path(directory))
-        run.confine_processes(arguments.replica_cores, arguments.gateway_cores)
+        run = ConfinedRun(stack, options, Path(directory), arguments)
         stack.callback(stop_event.set)
         threading.Thread(target=run.sample_threads, args=(samples, stop_event)).start()
         roles, record = run.list_roles(), run.record_load()
