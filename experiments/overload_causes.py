@@ -5,9 +5,12 @@ Usage: python -m experiments.overload_causes OPTIONS. See journal/sustained-over
 Rates are in hundreds a second, by the time of the answer. `ok` are the gateways' decisions, `shed`
 their rejections, `lead` the leader's and `unk` the answers that are not final, each for
 cancellations/others. Cores are in hundredths, and `gen` is the busiest load generator.
+`usual` is the median and the highest of the gateways' usual latencies, in ms.
 """
 
 import itertools
+import re
+import threading
 import time
 from pathlib import Path
 
@@ -19,10 +22,13 @@ from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.statistics import Outcomes
 from cerise.bench.load.record import Action, Origin
 from cerise.bench.resources import read_scheduler_seconds
+from cerise.cluster.admin_client import fetch_page
+from cerise.config.alliance import Role
 from cerise.protocol.codes import Reason, Status
 from cerise.runtime.steal import read_steal_seconds
 
-HEADER = "second offered timely late latecancel p50 maxcancel ok shed lead unk replicas gateways gen steal"
+HEADER = "s offered timely late latecancel p50 maxcancel ok shed lead unk repl gate gen steal usual"
+usual_latencies = []
 
 
 def read_process_seconds(pid):
@@ -30,7 +36,18 @@ def read_process_seconds(pid):
     return (int(fields[11]) + int(fields[12])) / 100
 
 
+def sample_gateways(run, stop_event):
+    nodes = run._cluster.list_nodes([Role.GATEWAY])
+    while not stop_event.wait(3):
+        pages = (fetch_page(node.host, node.admin_port, "/metrics") or b"" for node in nodes)
+        values = re.findall(rb"^cerise_gateway_usual_latency_seconds (.*)", b"".join(pages), re.M)
+        if values:
+            percentiles_ms = 1000 * np.percentile(list(map(float, values)), (50, 100))
+            usual_latencies.append((time.monotonic(), "{:.0f}/{:.0f}".format(*percentiles_ms)))
+
+
 def sample_threads(run, samples, stop_event):
+    threading.Thread(target=sample_gateways, args=(run, stop_event), daemon=True).start()
     roles = dict(zip(run._role_by_pid, run.list_roles(), strict=True))
     while not stop_event.wait(0.5):
         try:
@@ -84,6 +101,7 @@ def print_report(record, samples, roles, period_count):
             ),
             *(f"{cores[role].sum():.0f}" for role in ("replica", "gateway")),
             f"{cores['load_generator'].max():.0f} {steal:.0f}",
+            max(each for each in usual_latencies if each[0] <= times[1])[1],
         )
     violations = [each.check for each in find_violations(history)]
     unresolved_count = sum(each.unresolved_count for each in observations.generators)

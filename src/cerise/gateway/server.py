@@ -196,6 +196,7 @@ class Gateway:
             ("in_flight_requests", "Admitted and unanswered requests.", dispatcher.in_flight_count),
             ("admission_limit", "The limit of requests in flight.", dispatcher.admission_limit),
             ("socket_delay_seconds", "The wait before a read.", window.socket_delay_seconds),
+            ("usual_latency_seconds", "Latency without a queue.", window.usual_latency_seconds),
             (
                 "unacknowledged_revocations",
                 "Revoked shifts whose site has not acknowledged.",
