@@ -73,7 +73,10 @@ class ConfinedRun(ShiftRun):
             "gateway": cores[replica_core_count:server_count] or cores[:replica_core_count],
         }
         for pid, role in {**self._role_by_pid, os.getpid(): ""}.items():
-            restrict_processes([pid], cores_by_role.get(role, cores[server_count:]))
+            own_cores = cores_by_role.get(role, cores[server_count:])
+            restrict_processes([pid], own_cores)
+            # That skips the generators and proxies, which ShiftRun has pinned to the first cores.
+            os.sched_setaffinity(pid, own_cores)
             if role == "delay_proxy":
                 # A proxy that waits for a generator would add to the round trip.
                 with suppress(PermissionError):

@@ -133,3 +133,44 @@ def test_varying_latency_within_the_deadline_does_not_close_the_window():
         start_times.append(region.offer_load(2 * region.capacity, 0.05)[0])
 
     assert measure_period(region, start_times[80], start_times[-5])[0] > 0.5 * region.capacity
+
+
+def test_first_second_of_a_sudden_overload_is_decided_or_rejected_in_time():
+    region = SaturatedRegion(60_000, 45, cancellation_cost=1)
+    region.offer_load(NORMAL_SHARE * region.capacity, 1)
+
+    period = region.offer_load(2 * region.capacity, 1)
+    region.offer_load(2 * region.capacity, 0.2)
+
+    assert measure_period(region, *period)[1] < 0.01
+
+
+def test_region_recovers_in_two_seconds_after_cancellations_beyond_its_capacity():
+    region = SaturatedRegion(20_000, 30)
+    region.offer_load(NORMAL_SHARE * region.capacity, 1)
+
+    region.offer_load(4 * region.capacity, 5)
+
+    check_recovery(region)
+
+
+def test_region_decides_its_capacity_in_time_if_cancellations_exceed_it():
+    region = SaturatedRegion(20_000, 30)
+    region.offer_load(NORMAL_SHARE * region.capacity, 1)
+
+    region.offer_load(4 * region.capacity, 3)
+    period = region.offer_load(4 * region.capacity, 2)
+    region.offer_load(4 * region.capacity, 0.2)
+
+    # A cancellation takes 1.6 times the mean time of a request.
+    assert measure_period(region, *period)[0] > 0.9 * region.capacity / 1.6
+
+
+def test_queue_of_the_headroom_is_not_taken_for_the_usual_latency():
+    """That would raise the target, and so the queue, for as long as the overload lasts."""
+    region = SaturatedRegion(7000, 7)
+    region.offer_load(NORMAL_SHARE * region.capacity, 0.5)
+
+    for _ in range(10):
+        region.offer_load(2 * region.capacity, 1)
+        assert max(each.window.usual_latency_seconds for each in region.dispatchers) < 0.06
