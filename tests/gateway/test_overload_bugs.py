@@ -11,7 +11,7 @@ from tests.support.known_bugs import KnownBugError, check_required_behavior
 @pytest.mark.xfail(
     strict=True, raises=KnownBugError, reason="the queue is late before any answer shows it"
 )
-@pytest.mark.parametrize(("capacity", "factor"), [(10_000, 2), (60_000, 4)])
+@pytest.mark.parametrize(("capacity", "factor"), [(10_000, 2), (20_000, 4)])
 def test_first_second_of_a_steep_overload_is_decided_or_rejected_in_time(capacity, factor):
     region = SaturatedRegion(capacity, capacity // 2000)
     region.offer_load(NORMAL_SHARE * region.capacity, 1)
