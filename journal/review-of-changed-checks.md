@@ -1,6 +1,6 @@
 # Review of the checks that changed after 0.5.0
 
-An independent reviewer (a model) read each test, checker and benchmark check that changed between 4b4f1c0f and 2a9b577f, about 200 files.
+An independent reviewer (a model) read each test, checker and benchmark check that changed between 4b4f1c0f and fecac5b2, about 200 files.
 Hunks that only add a test were skipped, and of the benchmarks that only measure, just the lines that check a result were read.
 A changed check must be as strict as before, unless it asserted a bug, or a behavior that was changed on purpose. The review also covered the exemptions that 0.5.0 had added.
 
