@@ -81,6 +81,14 @@ async def test_changed_site_restarts_without_a_turn_of_the_host(
 
 
 @run_in_loop
+async def test_adoption_of_unmarked_shifts_needs_a_restart(stopped_cluster, tmp_path, monkeypatch):
+    async with run_host(stopped_cluster, tmp_path, monkeypatch) as fleet:
+        settings = msgspec.structs.replace(SETTINGS, adopt_unmarked_shifts=True)
+
+        assert not fleet.daemons[0].try_replace_settings(settings)
+
+
+@run_in_loop
 async def test_lower_cap_needs_no_restart(stopped_cluster, tmp_path, monkeypatch):
     monkeypatch.setattr(host, "_SETTINGS_POLL_SECONDS", 0.01)
     async with run_host(stopped_cluster, tmp_path, monkeypatch) as fleet:

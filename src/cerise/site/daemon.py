@@ -61,8 +61,15 @@ _MAX_OPERATOR_LEAD_SECONDS = 300.0
 _APPLY_DURATION_COUNT = 500
 # The wait for an admission, and for a plan. It covers the timeout of a mixed-integer program.
 _SOLVER_TIMEOUT_SECONDS = 3.0
-# The settings that the daemon's components or its pending credits are built on.
-_RESTART_FIELDS = ("kind", "interval_minutes", "efficiency", "apply_command", "forward_readings")
+# The settings that the daemon's components, pending credits or filtered revocations depend on.
+_RESTART_FIELDS = (
+    "kind",
+    "interval_minutes",
+    "efficiency",
+    "apply_command",
+    "forward_readings",
+    "adopt_unmarked_shifts",
+)
 _logger = structlog.get_logger(__name__)
 
 
