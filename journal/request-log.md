@@ -44,11 +44,15 @@ Each of these rules decided that some difference between two processes does not 
 | --- | --- |
 | Only an explicit name (considered) | Safe, but no existing program would acknowledge after a restart |
 | The callback's file and name (considered) | Two instances with different settings share it, and a polling client has none |
-| The command line and the directory (considered) | Containers and service templates often differ only in their environment |
-| **An identical start, or else an explicit `program_name`** | A difference always separates. The only list, of variables that each start sets anew, fails safely if it is incomplete |
+| An identical start, with all variables but those on a list (built, then deleted) | The list missed timers, terminals and containers, so [ordinary restarts held their lines](bugs/client/ordinary-restart-changes-program.md) |
+| Variables count once two processes of one command have run at the same time (considered) | It needs a lock and stored state for every process, misses a monitor that starts while the requester is down, and splits a container's rolling restart |
+| **The command line, the directory and the Python environment, or else an explicit `program_name`** | No list. `sys.orig_argv` [does not depend on the time of the import](bugs/client/package-modules-share-identity.md), and workers [inherit the result](bugs/client/spawned-worker-is-another-program.md) |
 
-A program that is deployed to another directory, or restarted with another argument or variable, now needs the name. Without it, its earlier shifts keep their lines, with a warning that names the parameter.
-Two identical starts that choose their role from a file or a database are still one program, since nothing outside them differs.
+Two pairs of cases look alike to a client, so one of each stays open, with an expected failure:
+
+- A new `HOSTNAME` after a restart looks like `ROLE=monitor`. Nearly every restart changes some variable, so variables are ignored. Programs that differ only in them, or in a file that they read, need names, or one frees the other's lines.
+- `worker.py book` and then `worker.py resume` look like `manage.py loads` and `manage.py monitor`, and a new release's directory like another program's. These count as two programs. Without a name, the earlier shifts keep their lines, with a warning that names the parameter.
+  A client that acknowledges foreign shifts [waits for every open client](bugs/client/listener-frees-shift-of-changed-command.md), so it does not free them early.
 
 ## Cost
 

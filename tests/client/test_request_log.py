@@ -24,6 +24,7 @@ from cerise.protocol.codes import INTERVAL_SECONDS, Kind
 from cerise.protocol.shifts import Shift, format_shift_id, parse_shift_id
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded.*:DeprecationWarning")
 START = datetime.now(UTC) + timedelta(hours=1)
@@ -179,6 +180,24 @@ async def test_listener_warns_and_waits_until_the_open_program_stops_or_disclaim
         await wait_until_true(lambda: site.acknowledged_ids and not listener._revocations._awaited)
 
 
+@pytest.mark.parametrize("outcome", ["stopped", "filtered", "closed"])
+@run_in_loop
+async def test_listener_waits_for_a_restart_with_another_command(site, outcome):
+    async with site.create_client("loads book") as earlier:
+        shift = await earlier.request_shift(create_request())
+    async with (
+        site.create_client("resume", revocation_filter=lambda _: outcome != "filtered") as later,
+        site.create_client("listener", acknowledges_foreign_shifts=True) as listener,
+    ):
+        assert not await site.revoke_shift(listener, shift.id)
+
+        if outcome == "closed":
+            await later.close()
+        else:
+            later._revocations.handle_revocation(Shift(shift.id, "revoked", source="north"))
+        await wait_until_true(lambda: site.acknowledged_ids == [shift.id])
+
+
 @run_in_loop
 async def test_takeover_acknowledges_more_shifts_than_a_client_remembers(site, monkeypatch):
     monkeypatch.setattr("cerise.client.revocations._MAX_KNOWN_COUNT", 2)
@@ -247,22 +266,69 @@ def test_scripts_with_one_name_in_different_directories_are_different_programs(t
     assert len(names) == 2
 
 
-def test_only_an_identical_start_is_the_same_program(tmp_path):
+def test_only_an_identical_command_is_the_same_program(tmp_path):
     (script := tmp_path / "main.py").write_text(f"{NAME_PROGRAM}\nimport os; os.chdir('/')")
     (tmp_path / "other").mkdir()
     expected = read_program_name(script, "run", directory=tmp_path)
     session = {"INVOCATION_ID": "7", "SYSTEMD_EXEC_PID": "8", "SSH_TTY": "9", "OLDPWD": "/"}
+    session |= {"TRIGGER_TIMER_REALTIME_USEC": "1", "STY": "2", "HOSTNAME": "3", "UNLISTED": "4"}
 
     assert read_program_name(script, "run", directory=tmp_path, **session) == expected
     names = [
         expected,
         read_program_name(script, "monitor", directory=tmp_path),
         read_program_name(script, "run", directory=tmp_path / "other"),
-        read_program_name(script, "run", directory=tmp_path, ROLE="monitor"),
         *(read_program_name("-c", f"{NAME_PROGRAM} # {x}", directory=tmp_path) for x in "ab"),
         *(read_program_name("-", directory=tmp_path, source=NAME_PROGRAM.encode()) for _ in "ab"),
     ]
     assert len(set(names)) == len(names)
+
+
+def test_modules_of_a_package_that_imports_the_client_are_different_programs(tmp_path):
+    (package := tmp_path / "app").mkdir()
+    (package / "__init__.py").write_text("import cerise.client")
+    for name in ("loads", "monitor"):
+        (package / f"{name}.py").write_text(NAME_PROGRAM)
+
+    names = {read_program_name("-m", x, directory=tmp_path) for x in ("app.loads", "app.monitor")}
+    assert len(names) == 2
+
+
+def test_arguments_that_are_removed_before_the_import_distinguish_programs(tmp_path):
+    (tmp_path / "main.py").write_text(f"import sys; sys.argv.pop()\n{NAME_PROGRAM}")
+
+    names = {read_program_name("main.py", x, directory=tmp_path) for x in ("loads", "monitor")}
+    assert len(names) == 2
+
+
+def test_subprocess_is_another_program(tmp_path):
+    (tmp_path / "monitor.py").write_text(NAME_PROGRAM)
+    source = f"{NAME_PROGRAM}\nimport subprocess as s, sys; s.run([sys.executable, 'monitor.py'])"
+
+    assert len(set(read_program_name("-c", source, directory=tmp_path).splitlines())) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a restart changes variables too")
+def test_roles_that_differ_only_in_a_variable_are_different_programs(tmp_path):
+    (tmp_path / "main.py").write_text(NAME_PROGRAM)
+
+    names = {read_program_name("main.py", directory=tmp_path, ROLE=x) for x in ("loads", "monitor")}
+    with check_required_behavior():
+        assert len(names) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="it may be another program")
+def test_release_in_a_new_working_directory_is_the_same_program(tmp_path):
+    names, link = set(), tmp_path / "current"
+    for release in ("release-1", "release-2"):
+        (tmp_path / release).mkdir()
+        (tmp_path / release / "worker.py").write_text(NAME_PROGRAM)
+        link.unlink(missing_ok=True)
+        link.symlink_to(release)
+        names.add(read_program_name("-m", "worker", directory=link, PWD=str(link)))
+
+    with check_required_behavior():
+        assert len(names) == 1
 
 
 @pytest.mark.parametrize("kind", [AsyncClient, Client])
@@ -509,19 +575,23 @@ def test_rare_requests_for_a_distant_window_share_directories(create_log):
 
 
 SPAWNING_PROGRAM = """
-import multiprocessing, sys
+import multiprocessing, os, sys
 from cerise.client.program_identity import get_default_program_name
 def get_name():
     return get_default_program_name()
 def main():
+    os.environ["DATABASE_URL"] = "sqlite://"
+    os.chdir("/")
     with multiprocessing.get_context(sys.argv[1]).Pool(1) as pool:
         print(get_name(), pool.apply(get_name), sep="\\n")
 """
 
 
 @pytest.mark.parametrize("start_method", ["spawn", "forkserver"])
-def test_spawned_worker_of_a_package_has_its_program_name(tmp_path, start_method):
+@pytest.mark.parametrize("init_source", ["", "import cerise.client"])
+def test_spawned_worker_of_a_package_has_its_program_name(tmp_path, start_method, init_source):
     (package := tmp_path / "site_tools" / "agent").mkdir(parents=True)
+    (package / "__init__.py").write_text(init_source)
     (package / "service.py").write_text(SPAWNING_PROGRAM)
     (package / "__main__.py").write_text("from .service import main; main()")
 
@@ -529,6 +599,28 @@ def test_spawned_worker_of_a_package_has_its_program_name(tmp_path, start_method
     parent_name, worker_name = output.splitlines()
     assert parent_name == worker_name
     assert parent_name.endswith(b" site_tools")
+
+
+@pytest.mark.parametrize("start_method", ["spawn", "forkserver"])
+def test_worker_that_imports_the_main_module_has_its_program_name(tmp_path, start_method):
+    (tmp_path / "main.py").write_text(
+        f"{NAME_PROGRAM}\nimport multiprocessing\nif __name__ == '__main__':\n"
+        f"    multiprocessing.get_context({start_method!r}).Process().start()"
+    )
+
+    parent_name, worker_name = read_program_name("-m", "main", directory=tmp_path).splitlines()
+    assert parent_name == worker_name
+
+
+def test_workers_of_a_launcher_without_a_client_are_named_by_its_arguments(tmp_path):
+    (tmp_path / "launcher.py").write_text(
+        "import multiprocessing\nif __name__ == '__main__':\n"
+        "    context = multiprocessing.get_context('spawn')\n"
+        f"    context.Process(target=exec, args=({NAME_PROGRAM!r}, {{}})).start()"
+    )
+
+    first, second, other = (read_program_name("launcher.py", x, directory=tmp_path) for x in "aab")
+    assert first == second != other
 
 
 def test_lookup_reads_a_small_part_of_a_burst(credentials, monkeypatch, tmp_path):

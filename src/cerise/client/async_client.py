@@ -135,7 +135,7 @@ class AsyncClient:
     The client acknowledges the revocation, which frees the capacity, when the callback returns.
     It leaves that to another program that requested the shift. `acknowledges_foreign_shifts` states
     that the callback stops every load of the site, except those of open clients with a callback.
-    Runs with one `program_name` are one program. Without it, they must be started identically.
+    Runs with one `program_name` are one program. By default, so are those of one command line.
     A revocation for which `revocation_filter` returns False is left to the site's other clients.
     `on_token_refused` is called when revocations stop because the gateways refuse the token.
     Only the site daemon sets `is_site_daemon`, without which its shifts are not acknowledged,

@@ -1,41 +1,46 @@
 """Decides which processes are runs of one program, and so may acknowledge each other's shifts.
 
-Two unnamed processes are one program only if they were started identically. No difference is
-interpreted, because a wrong match frees the lines of a running load, and a missed one only holds
-them. journal/request-log.md has the rules that failed.
+Two unnamed processes are one program if they have the same command line, working directory and
+Python environment, or if `multiprocessing` has started one from the other. Environment variables
+are ignored, since launchers set new ones for each start. journal/request-log.md has the rules that
+failed.
 """
 
+import hashlib
+import multiprocessing
 import os
-import re
 import secrets
 import sys
 from pathlib import Path
 
-# systemd, shells and terminals set these anew for each start or session.
-_SESSION_VARIABLE = re.compile(
-    r"INVOCATION_ID|JOURNAL_STREAM|NOTIFY_SOCKET|SYSTEMD_EXEC_PID|WATCHDOG_PID|LISTEN_PID\w*"
-    r"|_|PWD|OLDPWD|SHLVL|TERM|TERM_SESSION_ID|TMUX|TMUX_PANE|WINDOWID|XDG_SESSION_ID"
-    r"|SSH_(AGENT_PID|AUTH_SOCK|CLIENT|CONNECTION|TTY)"
-)
 
-
-def _describe_invocation() -> str:
-    """`multiprocessing` gives a spawned child the `sys.argv` of its parent, but not `orig_argv`."""
-    script = "".join(sys.argv[:1])
+def _compute_invocation_digest() -> str:
+    """Return a random value if the invocation does not identify the program's code."""
+    arguments, ambiguous_scripts = sys.orig_argv[1:], ["", "-"]
+    if any(each.startswith("from multiprocessing.") for each in arguments):
+        # The spawned workers of all programs have this command, but their parent's `sys.argv`.
+        arguments, ambiguous_scripts = sys.argv, ["", "-", "-c", "-m"]
+    if "".join(sys.argv[:1]) in ambiguous_scripts:
+        return secrets.token_hex()
     try:
         directory = str(Path.cwd())
     except OSError:
-        script = directory = ""
-    if script in ("", "-"):
-        # The code comes from standard input, or the working directory was deleted.
         return secrets.token_hex()
-    arguments = sys.orig_argv[1:] if script == "-c" else sys.argv
-    variables = [each for each in os.environ.items() if not _SESSION_VARIABLE.fullmatch(each[0])]
-    return repr((sys.prefix, directory, arguments, sorted(variables)))
+    return hashlib.blake2s(repr((sys.prefix, directory, arguments)).encode()).hexdigest()
 
 
-# Read at import, before the program can change any of it.
-_INVOCATION = _describe_invocation()
+def _share_invocation() -> str:
+    """Return the invocation's digest, which `multiprocessing` workers inherit in a variable.
+
+    Only they have their parent's `authkey`, so any other subprocess reads another variable.
+    """
+    suffix = hashlib.blake2s(multiprocessing.current_process().authkey, digest_size=8).hexdigest()
+    return os.environ.setdefault(f"CERISE_PROGRAM_{suffix}", _INVOCATION_DIGEST)
+
+
+# At import, before the program changes its directory or starts a worker.
+_INVOCATION_DIGEST = _compute_invocation_digest()
+_share_invocation()
 
 
 def get_default_program_name() -> str:
@@ -49,4 +54,4 @@ def get_default_program_name() -> str:
             break
         frame = frame.f_back
     # That is the main module's name in a process that `multiprocessing` has spawned.
-    return f"{_INVOCATION} {creator.replace('__mp_main__', '__main__')}"
+    return f"{_share_invocation()} {creator.replace('__mp_main__', '__main__')}"

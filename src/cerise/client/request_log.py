@@ -3,8 +3,8 @@
 A request appends an entry to a file that its ID selects, in a directory that is deleted after its
 window. As a directory fills, its new entries go to tiers with more files.
 
-For each of its sites, a client with a revocation callback locks its own byte in the range that
-each lock file has for its program and that site. The kernel releases it at the exit.
+For each of its sites, a client with a revocation callback locks its own byte in two ranges of
+each lock file: its program's and that of all programs. The kernel releases them at the exit.
 A lost entry only leaves a revocation unacknowledged, so no file is synchronized.
 """
 
@@ -38,8 +38,11 @@ _PROGRAM_BIT = 1 << 31
 _CLIENT_NUMBER_COUNT = 1 << 31
 # In place of a requester: its program has stopped the load.
 _STOPPED = _REQUESTER.pack(0, 0)
-# In place of a program's number: the client's filter has rejected the revocation.
+# In place of a program's number: the client has filtered the revocation out, or has run its
+# callback for a shift that it may not acknowledge.
 _DISCLAIMED = 1
+# In place of a program's number in a lock's offset.
+_ALL_PROGRAMS = 0
 # The halves of the ID, and the site key.
 _KEY = struct.Struct("<QQI")
 _ENTRY_SIZE = 16
@@ -140,6 +143,7 @@ class RequestLog:
         self._client_number = secrets.randbelow(_CLIENT_NUMBER_COUNT)
         self._requester = _REQUESTER.pack(self._program_number, self._client_number)
         self._has_callback = has_callback
+        self._acknowledges_foreign_shifts = acknowledges_foreign_shifts
         self._lock_files: list[OwnershipFile] = []
         self._site_keys: set[int] = set()
         self._locked_site_keys: set[int] = set()
@@ -199,12 +203,11 @@ class RequestLog:
             except OSError:
                 return Claim.UNREADABLE
             if requesters:
-                if has_stopped:
-                    mark, needs_mark = _STOPPED, claim is Claim.OWN
+                if has_stopped and claim is Claim.OWN:
+                    mark = _STOPPED
                 else:
                     mark = _REQUESTER.pack(_DISCLAIMED, self._client_number)
-                    needs_mark = claim is not Claim.FOREIGN
-                if needs_mark and requesters.isdisjoint((mark, _STOPPED)):
+                if requesters.isdisjoint((mark, _STOPPED)):
                     self._append_entries(name, mark, [digest])
                 return claim
         return Claim.FOREIGN
@@ -234,10 +237,11 @@ class RequestLog:
                 _locking_logs.add(self)
             if site_key not in self._locked_site_keys:
                 for key in self._site_keys - self._locked_site_keys:
-                    offset = _compute_lock_offset(key, self._program_number) + self._client_number
-                    lock = FLOCK_RECORD.pack(fcntl.F_RDLCK, os.SEEK_SET, offset, 1, 0)
-                    for file in files:
-                        fcntl.fcntl(file.descriptor, fcntl.F_OFD_SETLK, lock)
+                    for program in (self._program_number, _ALL_PROGRAMS):
+                        offset = _compute_lock_offset(key, program) + self._client_number
+                        lock = FLOCK_RECORD.pack(fcntl.F_RDLCK, os.SEEK_SET, offset, 1, 0)
+                        for file in files:
+                            fcntl.fcntl(file.descriptor, fcntl.F_OFD_SETLK, lock)
                     self._locked_site_keys.add(key)
         except OSError as error:
             self._warn_unwritable(error)
@@ -252,7 +256,9 @@ class RequestLog:
         if self._requester in requesters or _STOPPED in requesters:
             return Claim.OWN
         pairs = [_REQUESTER.unpack(each) for each in requesters]
-        disclaimers = sorted(client for program, client in pairs if program == _DISCLAIMED)
+        disclaimers = sorted(
+            {self._client_number, *(client for program, client in pairs if program == _DISCLAIMED)}
+        )
         is_own = any(program == self._program_number for program, _ in pairs)
         for program, client in pairs:
             if program == _DISCLAIMED:
@@ -263,7 +269,9 @@ class RequestLog:
                 # Another program may have been restarted, so any of its clients may stop the load.
                 starts = [0, *(each + 1 for each in disclaimers)]
                 ranges = list(zip(starts, [*disclaimers, _CLIENT_NUMBER_COUNT], strict=True))
-            offset = _compute_lock_offset(site_key, program)
+            # After a restart with another command, the requester has another program number.
+            awaits_all = self._acknowledges_foreign_shifts and not is_own
+            offset = _compute_lock_offset(site_key, _ALL_PROGRAMS if awaits_all else program)
             for start, end in ranges:
                 if start < end and any(
                     self._is_locked(name, offset + start, end - start) for name in _LOCK_NAMES

@@ -411,7 +411,7 @@ class RevocationHandler:
         if was_awaited or not is_repetition:
             _logger.warning(
                 "the revoked shift %s is left to the program that requested it, since %s has no "
-                "record that this one did; if this program's command, directory or environment "
+                "record that this one did; if this program's command line or working directory "
                 "changes between runs, pass a program_name; if on_revocation stops every load of "
                 "the site, pass acknowledges_foreign_shifts=True",
                 key[1],
