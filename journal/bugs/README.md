@@ -383,6 +383,9 @@ A subscription or an acknowledgement belonged to a task, event loop or process t
 - [The request log took a disk block for each request at low rates](client/request-log-disk-overhead.md)
 - [One client's filter disclaimed the shift of another client of its program](client/sibling-filter-frees-running-shift.md)
 - [The spawned workers of `python -m package` counted as another program](client/spawned-worker-is-another-program.md)
+- [`python -m app.monitor` freed the running load of `python -m app.loads`](client/package-modules-share-identity.md)
+- [A restarted program did not acknowledge its own shifts](client/ordinary-restart-changes-program.md)
+- [A listener freed the running load of a program that had restarted with other arguments](client/listener-frees-shift-of-changed-command.md)
 - [Another user's file in the request log blocked an acknowledgement for good](client/other-user-entry-blocks-acknowledgement.md)
 
 ## The site daemon
@@ -499,6 +502,7 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [Each election made every site daemon list its shifts](sites/leader-change-makes-all-sites-list.md)
 - [Under load, a site's listing took up to ten steps](sites/listing-takes-many-steps.md)
 - [After a restart, each site's listing searched every file](sites/restart-loses-site-indexes.md)
+- [A fleet site that got `adopt_unmarked_shifts` left a revoked shift unacknowledged](sites/adoption-setting-needs-restart.md)
 
 ## Importing history
 
