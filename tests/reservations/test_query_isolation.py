@@ -8,13 +8,20 @@ from functools import partial
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 
 from cerise.errors import UnavailableError
 from cerise.protocol import control
+from cerise.protocol.codes import Flag, Status
 from cerise.reservations.node import job_pacer, server
 from cerise.reservations.node.job_pacer import JobPacer
+from cerise.reservations.queries import curtailed_sites
 from cerise.reservations.queries.scheduler import Caller, QueryScheduler
+from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.store.file_set import Catalog, FileSet
+from cerise.reservations.store.view import StoreView
+from cerise.reservations.table.scanning import Selection
 from cerise.transport.calls import CallTable
 from tests.support.event_loop import run_in_loop
 
@@ -94,3 +101,19 @@ def test_jobs_take_a_bounded_share_of_the_loop(
     assert starts[0] == 0
     periods_seconds = [end - start for start, end in itertools.pairwise(starts)]
     assert periods_seconds == pytest.approx([expected_period_seconds] * 9)
+
+
+def test_line_listing_builds_no_hash_set_of_ids(monkeypatch):
+    """NumPy's allocates for each value, under the one lock of a replica's heap."""
+    frozen_rows = np.zeros(6, ROW_DTYPE)
+    frozen_rows["id_low"] = frozen_rows["site_key"] = 9, 1, 5, 3, 7, 11
+    frozen_rows["status"] = Status.REVOKED
+    frozen_rows["flags"][:4] = Flag.CURTAILING
+    live_rows = frozen_rows[:2].copy()
+    live_rows["flags"], live_rows["revision"] = 0, 1
+    view = StoreView(Selection(), Catalog(), live_rows, [frozen_rows])
+    monkeypatch.delattr(np, "isin")
+
+    sample = curtailed_sites._update_sample(view, FileSet().search_index, live_rows[:0], [])
+
+    assert sorted(sample["site_key"].tolist()) == [3, 5]

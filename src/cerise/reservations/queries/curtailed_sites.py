@@ -65,12 +65,24 @@ def _sum_windows(view: StoreView, attested_flag: Flag) -> Counter[tuple[int, int
     return power_kw_by_window
 
 
+def _mark_related_rows(rows: Records, id_lows: Records) -> Records:
+    """Return which of `rows` have one of `id_lows`.
+
+    `np.isin` allocates a node for each distinct value, and so keeps the heap's lock from the loop.
+    """
+    id_lows = np.sort(id_lows)
+    if len(id_lows) == 0:
+        return np.zeros(len(rows), np.bool_)
+    indexes = id_lows.searchsorted(rows["id_low"]).clip(max=len(id_lows) - 1)
+    return np.asarray(id_lows[indexes] == rows["id_low"])
+
+
 def _read_current_rows(rows: Records, table_rows: Records, search_index: SearchIndex) -> Records:
     """Return the newest copy of each of `rows` that is in `table_rows` or a file."""
     keys = np.zeros(len(rows), ROW_DTYPE)
     for name in (*(KEY_DTYPE.names or ()), "source"):
         keys[name] = rows[name]
-    is_related = np.isin(table_rows["id_low"], rows["id_low"])
+    is_related = _mark_related_rows(table_rows, rows["id_low"])
     search_index.fill_rows(keys)
     return sort_current_rows(join_rows([keys, table_rows.compress(is_related)]))
 
@@ -109,7 +121,7 @@ def _update_sample(
     # Only a frozen table has outdated copies.
     if view.frozen_tables:
         is_curtailed = table_rows["flags"] & Flag.CURTAILING.value != 0
-        is_related = np.isin(table_rows["id_low"], table_rows["id_low"][is_curtailed])
+        is_related = _mark_related_rows(table_rows, table_rows["id_low"][is_curtailed])
         table_sample = sample_curtailed_rows([sort_current_rows(table_rows.compress(is_related))])
     else:
         table_sample = sample_curtailed_rows([table_rows])
