@@ -33,3 +33,7 @@ In one sample of 5 s, the loop was also in Python for 45% of the time, against [
 
 My first limits were 15% and 20 ms. A busy machine's loop exceeded that share without queries, and [each listing took several steps](bugs/sites/listing-takes-many-steps.md), so almost all listings failed.
 With a quarter, 2,055 listings failed during a promotion and its handback, some of them in the outage itself.
+
+## Result
+
+[The runs on a quiet machine](routine-operations.md#the-listings) have no late decision and no election, even beside 500 sites that list without a pause. The gains of the changes were not measured apart.

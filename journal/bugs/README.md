@@ -115,6 +115,7 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [An archive with one mRID from two senders superseded itself](limits/archive-supersedes-itself.md)
 - [An election restarted the count for a new interface or site share](limits/election-restarts-count.md)
 - [Under a site share, snapshots deposed a leader](limits/site-share-snapshot-deposes-leader.md)
+- [During a large curtailment, a line listing made decisions late](limits/line-listing-holds-heap-lock.md)
 
 ## Exports and event feeds
 
