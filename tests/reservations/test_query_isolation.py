@@ -20,6 +20,7 @@ from cerise.reservations.queries import curtailed_sites
 from cerise.reservations.queries.scheduler import Caller, QueryScheduler
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.file_set import Catalog, FileSet
+from cerise.reservations.store.sealed_file import UnreadableFileError
 from cerise.reservations.store.view import StoreView
 from cerise.reservations.table.scanning import Selection
 from cerise.transport.calls import CallTable
@@ -30,9 +31,24 @@ def raise_error():
     raise UnavailableError("no result")
 
 
-@pytest.mark.parametrize("create_job", [raise_error, lambda: raise_error], ids=["loop", "thread"])
+def read_merged_file():
+    raise UnreadableFileError(SimpleNamespace(name="merged"))
+
+
+@pytest.mark.parametrize(
+    ("create_job", "message"),
+    [
+        pytest.param(raise_error, "no result", id="loop"),
+        pytest.param(lambda: raise_error, "no result", id="thread"),
+        pytest.param(
+            lambda: read_merged_file,
+            "sealed file merged cannot be read now; repeat the call",
+            id="error-with-other-arguments",
+        ),
+    ],
+)
 @run_in_loop
-async def test_failed_call_leaves_no_reference_cycle(monkeypatch, create_job):
+async def test_failed_call_leaves_no_reference_cycle(monkeypatch, create_job, message):
     """A full collection of the cycles of 1,000 failed calls takes longer than an election."""
 
     def handle_call(_replica, _call, reply):
@@ -45,12 +61,13 @@ async def test_failed_call_leaves_no_reference_cycle(monkeypatch, create_job):
 
     async def fail_call():
         try:
-            await gateway.call(0, (msgspec.msgpack.encode(control.ListShifts()),), 30)
+            await gateway.call(0, (msgspec.msgpack.encode(control.ListShifts()),), 5)
         except UnavailableError as error:
             return str(error)
 
     host = object.__new__(server.ReplicaServer)
     host._loop, host._replica, host._call_count = asyncio.get_running_loop(), None, 0
+    host._failure = None
     host._context = SimpleNamespace(stop_event=asyncio.Event())
     host._query_pacer = JobPacer(SimpleNamespace(total_seconds=0.0))
     host._check_gateway, scheduler = lambda _: None, QueryScheduler(host)
@@ -62,13 +79,13 @@ async def test_failed_call_leaves_no_reference_cycle(monkeypatch, create_job):
     try:
         with ThreadPoolExecutor(1) as host._executor:
             host._executors = {"queries": host._executor}
-            assert [await fail_call() for _ in range(20)] == ["no result"] * 20
+            assert [await fail_call() for _ in range(20)] == [message] * 20
         await asyncio.sleep(0)
         errors = [each for each in gc.get_objects() if isinstance(each, UnavailableError)]
     finally:
         gc.enable()
 
-    assert sum(str(error) == "no result" for error in errors) <= 1
+    assert sum(str(error) == message for error in errors) <= 1
 
 
 @pytest.mark.parametrize(

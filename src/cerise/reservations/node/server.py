@@ -1,7 +1,6 @@
 """The replica process: connects a Replica to sockets, threads and a disk."""
 
 import asyncio
-import copy
 import gc
 import math
 import sys
@@ -95,6 +94,18 @@ async def run_replica(context: NodeContext) -> None:
     if not membership_service.is_retired:
         await ReplicaServer(context).serve(membership_service)
     await membership_service.wait_while_retired()
+
+
+def _copy_error(error: CeriseError) -> CeriseError:
+    """Return an error with only the exit code and message, which are all that a caller gets.
+
+    The frames of a traceback would lead back to `error`. Such cycles await a full collection, which
+    stalls the loop (journal/query-isolation.md).
+    """
+    # A subclass may take other arguments.
+    error_type = next(each for each in type(error).__mro__ if "exit_code" in vars(each))
+    copy: CeriseError = error_type(str(error))
+    return copy
 
 
 class ReplicaServer:
@@ -359,17 +370,17 @@ class ReplicaServer:
         future: asyncio.Future[CallResult] = self._loop.create_future()
         self._call_count += 1
 
-        # An error is copied without its traceback, whose frames would lead back to it. Such cycles
-        # await a full collection, which stalls the loop (journal/query-isolation.md).
         def finish_call(result: CallResult) -> None:
             self._call_count -= 1
             if not future.done():
-                future.set_result(copy.copy(result) if isinstance(result, CeriseError) else result)
+                future.set_result(
+                    _copy_error(result) if isinstance(result, CeriseError) else result
+                )
 
         handle_call(self._replica, call, finish_call)
         result = await future
         if isinstance(result, CeriseError):
-            raise copy.copy(result)
+            raise _copy_error(result)
         if isinstance(result, ReplicaStatus):
             result = self._status_reporter.complete_status(result)
         return encode_message(result)
