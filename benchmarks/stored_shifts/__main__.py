@@ -145,6 +145,8 @@ def format_result(result: Result, timeline: Timeline, listings: list[Listing]) -
         sum(each.row_count is None for each in listings),
     ]
     del figures["seconds"]
+    if impact.miss_count + impact.unreachable_count:
+        figures.update(timeouts=impact.unreachable_count, rejected=impact.rejected_count)
     notes = [f"{name.replace('_seconds', '_s')}={value}" for name, value in figures.items()]
     return " ".join(map(str, [*columns, *notes]))
 
@@ -188,8 +190,11 @@ def measure_operations(
     stack.close()
     os.sched_setaffinity(0, cores)
     timeline, violations = Timeline(history, DEADLINE_SECONDS), find_violations(history)
+    log_paths = [cluster.get_node_directory(node.name).log_path for node in cluster.alliance.nodes]
+    failures = [f"{path}: node_failed" for path in log_paths if "node_failed" in path.read_text()]
     row_counts = [each.row_count for each in listings if each.row_count is not None]
     return [
+        *failures,
         *(f"{each.name}: {each.error}" for each in results if each.error),
         *(f"{each.check}: {each.detail}" for each in violations),
         "operation seconds late p99_ms elections node_mb slowest_listing_s failed_listings",
@@ -197,7 +202,9 @@ def measure_operations(
         f"store_mb={store_mb} requests={len(timeline.time)} violations={len(violations)} "
         f"listings={len(listings)} listing_rows={sum(row_counts) // max(len(row_counts), 1)} "
         f"steal_cores={steal_seconds / seconds:.2f}",
-    ], len(results) == len(operations) and not (violations or any(x.error for x in results))
+    ], len(results) == len(operations) and not (
+        failures or violations or any(x.error for x in results)
+    )
 
 
 def main() -> None:
