@@ -42,6 +42,9 @@ def main() -> None:
         sys.exit(not plant_violations(arguments.directory))
     record = load_record(arguments.directory)
     violations = find_violations(record)
+    has_data_centers = any(x["kind"] == "data_center" for x in record.settings_by_site.values())
+    if has_data_centers and not any(x["reason"] == "curtailed" for x in record.shifts.values()):
+        violations["no_coverage"] = ["no shift was curtailed"]
     examples = {name: [len(each), *each[:5]] for name, each in violations.items()}
     print(json.dumps({**summarize_record(record), "violations": examples}))
     sys.exit(bool(violations))

@@ -29,6 +29,7 @@ from tests.reservations.peers.test_sending import submit_requests
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL, NORTH, SOUTH
 from tests.support.clusters import create_cluster, format_topology
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 # The running replicas of a region in each state. The last one leads.
 QUORUM_SLOTS = {
@@ -141,6 +142,17 @@ def test_gateway_gets_its_lease(five_replica_cluster, states):
 
     assert has_lease(five_replica_cluster, name, alliance, nodes)
     assert not has_lease(five_replica_cluster, name, alliance, leaders)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="standbys grant no gateway a lease")
+def test_gateway_gets_its_lease_if_every_region_is_promoted(five_replica_cluster):
+    alliance, running = apply_states(five_replica_cluster, "promoted", "promoted", "unjoined")
+    name = alliance.list_site_gateways(NORTH)[-1].name
+
+    is_leased = has_lease(five_replica_cluster, name, alliance, running[NORTH] + running[SOUTH])
+
+    with check_required_behavior():
+        assert is_leased
 
 
 @pytest.mark.parametrize("has_quorum", [False, True])
