@@ -16,10 +16,13 @@ def test_empty_round_log_resumes_training_with_the_same_budget(operator, tmp_pat
     entries = operator.wait_for_rounds()
     lost_round = operator.run("round", "list")["latest_model_round"]
     names = [node.name for node in cluster.list_nodes([Role.AGGREGATOR])]
-    cluster.kill_node(*names)
+    path = cluster.get_node_directory(names[0]).path
+    cluster.kill_node(names[0])
+    refusal = run_cerise("node", "force-recover", path, "--confirm", exit_code=2)
+    assert "stop every member of the group first" in refusal.stderr
+    cluster.kill_node(*names[1:])
     for name in names:
         shutil.rmtree(cluster.get_node_directory(name).data_directory)
-    path = cluster.get_node_directory(names[0]).path
 
     assert "--discard-log" in run_cerise("node", "force-recover", path, exit_code=2).stderr
     run_cerise("node", "force-recover", path, "--discard-log", "--confirm")
