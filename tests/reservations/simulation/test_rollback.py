@@ -1,7 +1,9 @@
 """A region whose disks were all rolled back halts once any peer's state contradicts its log."""
 
 import pytest
+from msgspec.structs import replace
 
+from cerise.config.alliance import Node, Role
 from cerise.errors import UnavailableError
 from cerise.protocol.codes import Reason, Status
 from cerise.protocol.control import ListLines, ReadTotals, ScanShifts, SetLimit
@@ -248,3 +250,81 @@ def test_revocations_are_incomplete_from_a_rollback_until_the_rebuild_ends(
     grid.simulation.network.heal()
     check_gateways(is_complete=True)
     check_exports(grid)
+
+
+def upgrade_with_rollback(grid, disks):
+    """Stop every node, activate version 6, and start north from `disks`."""
+    others = [node for each in (CENTRAL, SOUTH) for node in grid.groups[each].nodes]
+    grid.alliance = replace(grid.alliance, active_version=6, revision=grid.alliance.revision + 1)
+    for node in others:
+        node.restart()
+    roll_back_north(grid, disks)
+
+
+def recover_north(grid):
+    """Recover north from its leader's disk, and resume the regions that await that."""
+    survivor = grid.groups[NORTH].get_leader()
+    grid.force_recovery(NORTH, survivor, survivor.copy_disk())
+    grid.simulation.run_for(3)
+    for region in (CENTRAL, SOUTH):
+        leader = grid.groups[region].get_leader()
+        if leader.application.machine.recovery.unverifiable_mask:
+            leader.call_later(0, leader.application.leader.cold_start.confirm_log)
+    grid.simulation.run_for(4)
+
+
+@pytest.mark.parametrize("unreachable_peers", [(), (CENTRAL,), (SOUTH,), (CENTRAL, SOUTH)])
+@pytest.mark.parametrize("uninformed_peers", [(), (CENTRAL,)])
+def test_rollback_before_version_6_leaves_lines_unconfirmed(uninformed_peers, unreachable_peers):
+    grid = SimulatedGrid(0, lines=TRIANGLE, active_version=5)
+    disks = copy_disks(grid)
+    partition_north(grid, *uninformed_peers)
+    set_limit(grid, NORTH_TO_SOUTH, 100_000)
+    partition_north(grid, *unreachable_peers)
+    upgrade_with_rollback(grid, disks)
+    assert grid.get_machine(NORTH).entry_version == 6
+
+    partition_north(grid, CENTRAL, SOUTH)
+    grid.simulation.call_later(0.1, grid.simulation.network.heal)
+    recover_north(grid)
+    shift = grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.simulation.run_for(1)
+
+    assert (shift.last_status, shift.last_reason) == (Status.REFUSED, Reason.LINE_UNCONFIRMED)
+    assert grid.get_machine(NORTH).configuration.revision == grid.alliance.revision
+    grid.control_room.confirm_lines(NORTH)
+    grid.simulation.run_for(2)
+    shift = grid.request_shift(NORTH, SOUTH, 100_000)
+    grid.simulation.run_for(1)
+    assert shift.statuses == {Status.ACCEPTED}
+
+
+def test_rollback_under_version_6_needs_no_confirmation():
+    grid = SimulatedGrid(0, lines=TRIANGLE, active_version=6)
+    grid.simulation.run_for(1)
+    disks = copy_disks(grid)
+    set_limit(grid, NORTH_TO_SOUTH, 100_000)
+    roll_back_north(grid, disks)
+
+    recover_north(grid)
+
+    lines = grid.get_machine(NORTH).lines
+    assert not lines.is_unconfirmed(NORTH_TO_SOUTH)
+    assert lines.find_limit_kw(NORTH_TO_SOUTH, grid.get_current_interval() + 2) == 100_000
+
+
+def test_recovery_without_the_limits_of_an_unjoined_region_needs_no_confirmation():
+    grid = SimulatedGrid(0, lines=TRIANGLE, active_version=5)
+    disks = copy_disks(grid)
+    partition_north(grid, SOUTH)
+    keyless_replica = Node("south-replica-0", Role.REPLICA, SOUTH, 0, "", 0, 0, 0, 0)
+    grid.alliance = replace(grid.alliance, nodes=(*grid.alliance.nodes, keyless_replica))
+    upgrade_with_rollback(grid, disks)
+    assert set(grid.get_machine(NORTH).line_replication.copies) == {CENTRAL}
+
+    grid.simulation.call_later(1, grid.simulation.network.heal)
+    recover_north(grid)
+
+    machine = grid.get_machine(NORTH)
+    assert machine.streams.get_own_epoch() > 0
+    assert not machine.lines.is_unconfirmed(NORTH_TO_SOUTH)

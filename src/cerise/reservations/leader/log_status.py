@@ -8,6 +8,7 @@ from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.stages.state import LeaderRegisters
 from cerise.reservations.peers.peer_streams import PeerStreams
+from cerise.reservations.state.line_settings import LIMIT_SUBJECT
 from cerise.reservations.state.state_machine import StateMachine
 
 _MAX_TIME_MS = 2**63 - 1
@@ -34,10 +35,12 @@ class LogStatus:
         # The latest ID time that a rolled-back log can have admitted, once this leader knows of it.
         self._lost_id_ceiling_ms = _MAX_TIME_MS
         self._admission_window_seconds = 0
+        self._joined_regions: set[int] = set()
 
     def update_alliance(self, alliance: Alliance) -> None:
         self.raise_version(alliance.active_version)
         self._admission_window_seconds = alliance.topology.reservations.admission_window_seconds
+        self._joined_regions = set(alliance.list_joined_regions())
 
     def raise_version(self, version: int) -> None:
         """Write every further entry in at least the cluster `version`, which must be active.
@@ -58,6 +61,27 @@ class LogStatus:
     def is_rebuild_due(self) -> bool:
         """Until its first batch, a recovered region's state does not show the recovery."""
         return self._machine.streams.get_own_epoch() < self._raft.epoch
+
+    def is_inexact_rebuild_due(self) -> bool:
+        """Return whether the recovered copy may lack line changes that no peer has stored.
+
+        A log treats its settings as replicated from its first entry of cluster version 6, also if
+        it has lost entries of version 5. It applies no message of a peer that has seen those
+        entries, so it then lacks that peer's limits.
+        """
+        machine = self._machine
+        may_be_rolled_back = machine.recovery.cold_region_count or machine.streams.halted_regions
+        if not (self.is_rebuild_due() and may_be_rolled_back and machine.lines.is_replicated):
+            return False
+        copies, directions = machine.line_replication.copies, machine.configuration.directions
+        # Forwarded offers of sinks also create a copy, but without the limits of lines.
+        replicated_owners = {
+            owner
+            for direction, (owner, _, _) in enumerate(directions)
+            if owner in copies and copies[owner].count_steps(direction, LIMIT_SUBJECT) > 0
+        }
+        owners = {owner for owner, _, _ in directions} & self._joined_regions
+        return bool(owners - {machine.region, *replicated_owners})
 
     def awaits_old_lease(self) -> bool:
         """Return whether new IDs are rejected, because a replaced group may still answer them."""

@@ -79,9 +79,11 @@ class Proposer:
         if has_limit and (command := self._path.unload_curtailment()):
             # Its keys would follow the limit, under which they may no longer be victims.
             self._scans.return_curtailment(command)
+        # A rebuild is inexact if its first entry precedes the configuration that has its epoch.
+        has_configuration = is_outdated and not self._status.is_inexact_rebuild_due()
         return finish_entry(
             entry,
-            configuration=self._configuration if is_outdated else None,
+            configuration=self._configuration if has_configuration else None,
             commands=rare_commands,
             changes=changes,
             invalid_changes=invalid_changes,
