@@ -164,3 +164,20 @@ What it does show:
 
 **Not tried.** Sites download an unchanged model again in every round, which is about a quarter of a round's CPU time. Skipping that would also take the downloads out of this benchmark.
 A repetition should use a period of 10 s, and include periods without a round.
+
+## Substitutes for a round
+Is the rise a regression, and which of a round's kinds of work causes it? One undisturbed 32-core machine ran both, and [the manual](../docs/performance/shifts.md#with-training-rounds) has the first answer: two alternating pairs show no regression against 4b4f1c0f.
+
+`experiments/round_substitutes.py 5` then ran the rated load without rounds. Each variant had five periods of 2 s in random order, with five workers at nice 10 on the last five cores. Steal time was 0.05 cores, and no answer was late or wrong.
+
+| The workers | Acceptance p50; p99, ms | p99 of each period |
+| --- | --- | --- |
+| Sleep | 36.7; 43.7 | 44, 46, 44, 43, 41 |
+| Send over loopback TCP | 37.0; 47.7 | 50, 46, 44, 48, 49 |
+| Map and fill new memory | 37.5; 48.5 | 47, 47, 45, 50, 52 |
+| Compute | 38.1; 50.8 | 49, 48, 51, 49, 56 |
+| Copy 32 MiB again and again | 39.9; 57.0 | 58, 50, 54, 62, 55 |
+| Each store 31 MB once, in synced chunks | 37.0; 69.7 | 65, 64, 66, 78, 72 |
+
+**Every kind alone exceeds the target of 46 ms,** and rounds, at 49 and 55, lie among them. That is why removing one cause at a time had shown nothing. The models' writes do matter when a model changes.
+How a computing worker delays a server on another core was not measured: shared hardware threads and caches are likely. On one machine the target needs rounds with much less than five cores, which was not tried.

@@ -56,7 +56,7 @@ The peak is from a run just before it (0.47 cores): 70,000 a second had nothing 
 | An acceptance: typical; slowest 1%, ms | 171; 12,000 | 110; 2,200 | 110 to 120; up to 5,400 | 277; 39,000 | 242; 21,000 |
 | The busiest replica; gateway; generator, running or waiting for a core | 0.92; 0.90; 0.85 | 0.93; 0.92; 0.87 | 0.94; 0.93; 0.84 | 0.93; 0.93; 0.98 | 0.95; 0.91; 0.89 |
 
-**It held for 100 s, then collapsed, and had not recovered 7 s after the overload.** That collapse was not traced, and the steal time was not recorded by period. The generators had a sixth of their time left before it, not a third, and none during it.
+**It held for 100 s, then collapsed, and had not recovered 7 s after the overload.** That run's generators [shared the servers' cores](#the-collapse-after-100-seconds), and the steal time was not recorded by period. The generators had a sixth of their time left before it, not a third, and none during it.
 So this run again does not show whether the servers alone would recover. The slowest final answer to a cancellation took 96 s. The next run needs fewer cores for the servers, and steal time by period.
 
 ## Real processes
@@ -92,7 +92,44 @@ Alternating runs on six cores of a busy shared machine, with the files on `tmpfs
 
 The threads' figures are from `top` over 3 s, and add up to slightly more than the two cores. An acceptance took about 100 ms, of which 32 are the limit and the rest mostly waits for a core.
 
+## The collapse after 100 seconds
+`experiments/overload_causes.py` adds each period's answers by kind, the cores by role, the steal time and the gateways' usual latency.
+
+**The benchmark had a bug.** With 16 cores or more, the run pins each generator to one of the first cores, and confining the servers to those cores skipped pinned threads. So every rejection took cores from the servers.
+With 8 cores and 110,000 a second, the servers got 5.3 cores, 2,000 to 12,000 decisions a second were timely, a cancellation waited 150 s, and nothing recovered in 7 s. The earlier run on 32 cores had the same bug.
+**Without it, both versions are normal 2 s after the overload,** and the generators run 0.4 to 0.66 of their time.
+
+**The fall at second 100 remains, in both versions.** [The manual](../docs/performance/shifts.md#overload) has the figures. It came without steal time, and the replicas' CPU time rose with it, from 4.6 cores to 5.0 or 5.2.
+In the 2 s after the overload they still used 5.4 and 5.9, against 4.3 and 4.1 at that load before it. So the trigger is background work of the replicas. Sixteen files of accepted shifts are merged at once, and one is sealed
+every 5 s, which fits the time. The threads were not sampled, so that is presumed. Nothing lowers a merge's priority, and a region's three replicas start it together. That was not changed, for lack of time.
+
+### Three faults that the simulation showed
+[The bug's entry](bugs/gateways/overload-feeds-itself.md) has their causes. Timely decisions as a share of the capacity, and late results:
+
+| Capacity; load; a cancellation's cost | Measure | Before | After |
+| --- | --- | --- | --- |
+| 60,000; 2; 1 | Late in the first second | 13% | 0 to 0.3% |
+| 20,000; 2; 1 | The same | 25% | 7% |
+| 10,000; 2; 2 | The same | 43% | 23% |
+| 20,000; 4; 2 | Timely in seconds 5 to 7, of a possible 62% | 27 to 29% | 59 to 61% |
+| | Decided 2 s after it; the slowest, ms | 34 to 37%; 2,200 | All; 81 |
+| 20,000; 2; 3 | Timely; cancellations that end undone | 35%; 10% | 52%; 4% |
+| 10,000; 2; 2, for 60 s | Timely in the last 15 s | 33 to 48% | 71 to 74%, before the last adjustments |
+| 20,000; 2; 2, while decisions take 140 ms for 5 s | Timely then; in the 50 s afterwards | **26%**; 45 to 64% | **7%**; 60 to 75%, likewise |
+
+**Real processes did not confirm a gain.** In the one pair of runs without the benchmark's bug, the new rules decided 40,000 a second in time and the old 50,000, in seconds 1 to 120. The host withheld 0.13 cores from the former and 0.02 from the latter,
+and a short trial of the old rules with 0.24 to 0.66 decided 40,000 to 49,000. In the pair with the bug, the new rules decided 6,000 to 12,000 and the old 2,000 to 5,000. The last row above is the likely cause if there is a loss.
+On shared cores the usual latency still rose from 36 ms to about 100, as it should if waits for a core are the region's own latency.
+
+**Failed attempts**
+- The client first decided by itself that a rejected repeat starts no pause. The gateway had sometimes paused it all the same, and then rejected its reservations. Now the answer says which it is.
+- Repeats that followed a site to its other gateway looked new there, and took 5 to 10% of the capacity. Lowering their credit moved the tests' results only by chance. They now return to their gateway.
+- A growing queue was first recognized by its length alone, which rejected requests after a lasting rise of the latency. With an excess of 128 instead of 500, a capacity of 10,000 had 1.6% late in the first second, but one batch could have triggered it.
+
+**Only considered:** a retry budget in requests at the client, which stalls an idle site's large batch. Holding new cancellations during a pause, which makes all of them late.
+
 ## What stands in the way
-- **A rejected cancellation is late,** since the client repeats it. The busiest operators' cancellations exceed their share at twice the load. If all cancellations exceed the capacity, their repeats displace timely ones, and last until their timeout of 5 s.
-- **A sudden overload is late at first.** The window must absorb bursts and elections, so it holds 8,192 requests more than the throughput until the latency shows the overload. In the simulation, 14% of the first second's requests are late.
+- **Overloaded servers that share cores are slow at any window.** Only decisions within 130 ms count as throughput, so the window closes when background work delays them further, until it has learned that latency.
+- **A rejected cancellation is late,** since the client repeats it. They were a third to two thirds of the late results. If its answer is `unknown` at the timeout, no rule bounds the wait for a final one.
+- **A steep overload of a small region is late at first,** because its queue exceeds the deadline before an answer shows it.
 - **A cancellation costs more than a reservation,** and comes first. So fewer requests are decided than at the peak, although the region is as busy.
