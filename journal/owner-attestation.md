@@ -72,3 +72,4 @@ gains nothing where the rows, not the calls, take the time.
 It also waits while only the line's own region has a revocation, which a recovery would lose.
 It covers the shifts that were revoked before its first call. If a late revocation is too close to that call to tell, within the
 60 s by which two regions' clocks can differ, it stays `pending` and lists the shift. Then run the command again, or use a new `change_id`.
+After a recovery of the line's region, [no difference of the two times suffices](bugs/recovery/rebuilt-attestation-frees-later-revocation.md).

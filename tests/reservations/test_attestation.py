@@ -13,7 +13,10 @@ from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.leader.declarations import AttestationRerun
 from cerise.reservations.node.stopped_loads import _create_search
 from cerise.reservations.queries.jobs import create_job
+from cerise.reservations.records import KEY_DTYPE
+from cerise.reservations.recovery.time_leads import MAX_LEAD_MS
 from cerise.reservations.state import validation
+from cerise.reservations.table.scanning import ANY
 from tests.reservations.exports import check_totals, read_attestations, read_totals
 from tests.reservations.recovery import ONLY_VERSION_5, force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
@@ -216,6 +219,61 @@ def test_restored_attestation_covers_no_revocation_that_was_restored_before_it(
 
     assert len(central.machine.lines.settings.trail.get_listing("attestations", DIRECTIONS[1])) == 1
     assert get_reserved_kw(grid) == [60_000, 60_000]
+
+
+def attest_ahead_and_revoke(grid, lead_ms):
+    """Return an attestation by central, whose time is `lead_ms` ahead. North curtails after it."""
+    north, central, _ = grid.regions
+    book_hour(grid)
+    attestation = create_change(AttestStopped, operator_index=0, site_index=None)
+    grid.time_ms += lead_ms
+    central.commit(changes=[attestation])
+    grid.time_ms -= lead_ms
+    grid.exchange_messages()
+    grid.time_ms += 3000
+    north.commit(changes=[create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=0, curtail=True)])
+    north.run_bulk_work()
+    return attestation
+
+
+@pytest.mark.parametrize("recovery_count", [1, 2])
+@pytest.mark.parametrize(("lead_ms", "delay_ms"), [(600_000, 65_000), (120_000, 180_000)])
+def test_restored_attestation_covers_no_later_revocation_of_another_source(
+    grid, lead_ms, delay_ms, recovery_count
+):
+    """Case `rebuilt_attestation_frees_later_revocation`, and a rebuild after the recorded time."""
+    central = grid.regions[CENTRAL]
+    attestation = attest_ahead_and_revoke(grid, lead_ms)
+    grid.time_ms += delay_ms
+
+    for _ in range(recovery_count):
+        force_recovery(central, None)
+        for _ in range(4):
+            resend_records(grid)
+    send_lead(central, NORTH, 0)
+
+    assert get_reserved_kw(grid) == [60_000, 60_000]
+    repetition = _create_search(central.machine, attestation, ANY)()
+    assert (repetition.shift_count, len(repetition.uncovered_rows)) == (0, 1)
+    new_attestation = create_change(AttestStopped, operator_index=0, site_index=None)
+    assert _create_search(central.machine, new_attestation, ANY)().shift_count == 1
+
+
+def send_lead(region, peer, lead_ms):
+    keys = np.array([(0, lead_ms + MAX_LEAD_MS, peer)], KEY_DTYPE)
+    region.commit(commands=create_commands(Kind.SEND_LEAD, region.index, keys))
+
+
+def test_repetition_in_a_region_that_is_ahead_covers_no_later_revocation(grid):
+    central = grid.regions[CENTRAL]
+    attestation = attest_ahead_and_revoke(grid, 600_000)
+    send_lead(central, NORTH, MAX_LEAD_MS)
+    grid.time_ms += 601_000
+    grid.regions[NORTH].send_to(central)
+
+    repetition = _create_search(central.machine, attestation, ANY)()
+
+    assert (repetition.shift_count, len(repetition.uncovered_rows)) == (0, 1)
 
 
 @shrink_store()
