@@ -104,6 +104,7 @@ In the 2 s after the overload they still used 5.4 and 5.9, against 4.3 and 4.1 a
 every 5 s, which fits the time. The threads were not sampled, so that is presumed. Nothing lowers a merge's priority, and a region's three replicas start it together. That was not changed, for lack of time.
 
 ### Three faults that the simulation showed
+**Their fixes were undone.** With them, the real run decided 24,000 a second in time in its first second, 30,000 to 65,000 until second 100, and then 20,000. Steal time took up to 0.52 cores.
 [The bug's entry](bugs/gateways/overload-feeds-itself.md) has their causes. Timely decisions as a share of the capacity, and late results:
 
 | Capacity; load; a cancellation's cost | Measure | Before | After |

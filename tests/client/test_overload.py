@@ -5,7 +5,6 @@ from collections import Counter
 import pytest
 
 from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.overload import BACKLOG_PAUSE_MS
 from cerise.protocol.wire import SiteFrame
 from tests.client.simulation import Network
 
@@ -253,40 +252,3 @@ def test_repeats_during_an_outage_share_frames(request_count, max_frame_count):
 
     assert frame_count <= max_frame_count
     assert Counter(site.statuses.values()) == {Status.ACCEPTED: request_count}
-
-
-def test_cancellations_that_yield_share_one_frame_and_pause_no_request():
-    network, gateway, site = create_overloaded_site(pause_ms=BACKLOG_PAUSE_MS)
-    for _ in range(30):
-        site.submit_requests(kinds=[Kind.CANCEL])
-        network.advance_time(0.01)
-
-    network.advance_time(3)
-    assert site.session.throttle.pause_end_time < 0
-    assert gateway.frame_counts[SiteFrame.REQUESTS] <= 30 + 7
-    gateway.outcome = ACCEPTED
-    network.advance_time(1)
-
-    assert Counter(site.statuses.values()) == {Status.ACCEPTED: 30}
-
-
-@pytest.mark.parametrize("is_other_overloaded", [False, True])
-def test_cancellation_returns_to_its_gateway_only_if_the_other_is_overloaded_too(
-    is_other_overloaded,
-):
-    network = Network("ab")
-    (site,) = network.connect_sites(1)
-    first, other = site.get_gateways()
-    first.outcome, first.pause_ms, other.pause_ms = OVERLOADED, 500, 500
-    other.outcome = OVERLOADED if is_other_overloaded else ACCEPTED
-    first.decision_seconds = other.decision_seconds = 0.001
-
-    site.submit_requests(kinds=[Kind.CANCEL])
-    network.advance_time(0.005)
-    site.submit_requests(kinds=[Kind.ACKNOWLEDGE_REVOCATION], timeout_seconds=0.001)
-    network.advance_time(0.005)
-    first.outcome = other.outcome = ACCEPTED
-    network.advance_time(1.1)
-
-    assert first.frame_counts[SiteFrame.REQUESTS] == 1 + is_other_overloaded
-    assert site.statuses[min(site.send_times)] == Status.ACCEPTED

@@ -1,7 +1,9 @@
 # An overload raised its own target latency, and its repeats outlasted it
 
 A developer (a model) found these in simulated time, while tracing a benchmark's collapse. [Sustained overload](../../sustained-overload.md#the-collapse-after-100-seconds) has the measurements and the failed attempts.
-**They were not that collapse's trigger, which is still open.**
+**They were not that collapse's trigger, and they are open: the fixes below were undone,** and are in `experiments/repeat_share.patch` with their tests.
+In the only valid pair of real runs they decided 40,000 a second in time instead of 50,000, and 37% of the first second's results were late instead of 1%. Steal time may explain that.
+But they added a protocol rule and a simulated regression to the request path, and no independent tester had tried them.
 
 | Cause | Fix |
 | --- | --- |

@@ -167,13 +167,6 @@ class GatewayPool:
         self._maintain_links(now)
         return other
 
-    def select_repeat_link(self, previous: Link | None, now: float) -> Link | None:
-        """Return the primary link, or the healthy `previous` if the primary is overloaded too."""
-        primary = self.primary
-        if primary is None or previous is None or not previous.is_healthy:
-            return primary
-        return previous if now < primary.overload_time + _REPLACE_SECONDS else primary
-
     def fail_link(self, link: Link, error: CeriseError, now: float) -> None:
         """Close `link`, and try the other gateways before its own."""
         if link.state is LinkState.CLOSED:

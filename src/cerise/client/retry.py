@@ -2,7 +2,6 @@
 
 import msgspec
 
-from cerise.client.link import Link
 from cerise.protocol.codes import Reason, Status
 from cerise.protocol.overload import KIND_OFFSET, URGENT_KINDS
 from cerise.protocol.wire import RESPONSE_REASON_OFFSET, RESPONSE_STATUS_OFFSET
@@ -24,8 +23,6 @@ class Retry(msgspec.Struct, gc=False):
     is_uncertain: bool = False
     # The most informative answer so far, or empty.
     response: bytes = b""
-    # For a cancellation, the link of its last answer. That gateway recognizes it as a repeat.
-    link: Link | None = None
 
     def is_urgent(self) -> bool:
         return self.record[KIND_OFFSET] in URGENT_KINDS

@@ -20,14 +20,13 @@ from cerise.client.throttle import MAX_WAIT_SECONDS, Throttle
 from cerise.config.alliance import Node
 from cerise.errors import CeriseError, UnavailableError
 from cerise.protocol import wire
-from cerise.protocol.codes import Kind, Reason
+from cerise.protocol.codes import Reason
 from cerise.protocol.frames import FrameError
 from cerise.protocol.outcomes import DECISIONS, TRANSIENT_REASONS, is_final
 from cerise.protocol.overload import (
     KIND_OFFSET,
     URGENT_KINDS,
     count_urgent_records,
-    is_backlog_rejection,
     split_urgent_records,
 )
 from cerise.protocol.wire import (
@@ -276,8 +275,6 @@ class SiteSession:
             if self._retries:
                 self.discard_requests(tags)
             self._driver.deliver_responses(responses)
-        elif is_backlog_rejection(responses):
-            self._resolve_responses(link, responses, frames, now, is_backlog=True)
         elif (
             self._handle_overload(link, responses, frames, now)
             and self._retries.keys().isdisjoint(tags)
@@ -330,12 +327,7 @@ class SiteSession:
             other.transport.write(encode_frame(SiteFrame.CAPACITY))
 
     def _resolve_responses(
-        self,
-        link: Link,
-        responses: bytes,
-        frames: list[SentFrame | None],
-        now: float,
-        is_backlog: bool = False,
+        self, link: Link, responses: bytes, frames: list[SentFrame | None], now: float
     ) -> None:
         """Deliver the final answers and repeat the other requests. A frame is None if settled."""
         final_responses, final_tags, failed = [], [], []
@@ -364,7 +356,6 @@ class SiteSession:
             ):
                 failed.append(retry or self._get_retry(tag, frame))
                 failed[-1].record_failure(response)
-                failed[-1].link = link if kinds[index] == Kind.CANCEL else None
                 has_leader &= reason != _NO_LEADER
             else:
                 final_responses.append(response)
@@ -372,9 +363,7 @@ class SiteSession:
         self.discard_requests(final_tags)
         if not has_leader:
             self.pool.mark_silent(link, now)
-        if failed and is_backlog:
-            self._resend_at(failed, self.throttle.select_backlog_time(now), now)
-        elif failed:
+        if failed:
             # An election ends by itself, so only the retries of a slow region use the budget.
             self._schedule_retries(failed, now, self.throttle.charge_retry() if has_leader else 0)
         if final_responses:
@@ -434,14 +423,8 @@ class SiteSession:
             # An urgent repeat has waited for one pause. A busy site's next one follows at once.
             self._resend_at(paused, now, now)
             retries = [retry for retry in retries if retry.is_urgent()]
-        if self.pool.primary is not None:
-            retries_by_link: dict[Link, list[Retry]] = {}
-            for retry in retries:
-                link = self.pool.select_repeat_link(retry.link, now)
-                if link is not None and retry.tag not in link.pending:
-                    retries_by_link.setdefault(link, []).append(retry)
-            for link, group in retries_by_link.items():
-                self._send_copies(link, group, now)
+        if (link := self.pool.primary) is not None:
+            self._send_copies(link, [each for each in retries if each.tag not in link.pending], now)
         elif not self.pool.is_running:
             self._expire_requests(retries, now)
         else:

@@ -17,8 +17,6 @@ _EXHAUSTED_DELAY_RANGE_SECONDS = (0.1, 0.5)
 # Sites that were paused together must not resume together.
 _MAX_JITTER_FACTOR = 2.0
 _MAX_PAUSE_SECONDS = 1.0
-# The delay of a cancellation whose repeat was rejected.
-_BACKLOG_DELAY_RANGE_SECONDS = (0.5, 0.99)
 _MAX_WAITING_COUNT = 500
 _LOOKUP = bytes([Kind.LOOKUP])
 
@@ -31,7 +29,6 @@ class Throttle:
     """
 
     __slots__ = (
-        "_backlog_time",
         "_budget",
         "_deferred_end_time",
         "_random",
@@ -45,7 +42,6 @@ class Throttle:
         self.pause_end_time = self.lookup_pause_end_time = -math.inf
         # The end of the pause that `resume_pause` starts, or None.
         self._deferred_end_time: float | None = None
-        self._backlog_time = -math.inf
         self._random = random
         self._budget = _MAX_RETRY_BUDGET
         # The last `overloaded` answer.
@@ -109,12 +105,6 @@ class Throttle:
             return self._draw_delay_seconds()
         self._budget -= 1
         return 0.0
-
-    def select_backlog_time(self, now: float) -> float:
-        """Return when to repeat cancellations whose repeats were rejected. All share that time."""
-        if self._backlog_time <= now:
-            self._backlog_time = now + self._random.uniform(*_BACKLOG_DELAY_RANGE_SECONDS)
-        return self._backlog_time
 
     def create_rejections(self, records: bytes, record_size: int) -> bytes:
         """Return `overloaded` answers to requests that are not sent because of the pause."""

@@ -17,7 +17,6 @@ class Sender:
         "has_receipts",
         "index",
         "last_pause",
-        "latest_tag",
         "receive_responses",
         "send_empty_frame",
         "site_key",
@@ -35,10 +34,9 @@ class Sender:
         self.suspend_reading: Callable[[float], None] | None = None
         # The socket to which a kernel may write this sender's frames.
         self.descriptor = NO_DESCRIPTOR
-        # The index of its record, or NO_OWNER. Without a record, it keeps the next two itself.
+        # The index of its record, or NO_OWNER. Without a record, it keeps its last pause itself.
         self.index = NO_OWNER
         self.last_pause = (-math.inf, -math.inf, 0)
-        self.latest_tag = -1
 
 
 class SenderTable:
@@ -67,7 +65,6 @@ class SenderTable:
             for name in ("violation_time", "careless_end_time", "sample_end_time"):
                 fields[name][index] = -math.inf
             fields["rejected_tag"][index] = -1
-            fields["latest_tag"][index] = sender.latest_tag
             fields["generation"][index] = fields["generation"][index] + 1 & _GENERATION_MASK
             start_times, end_times, priorities = self._pause_fields
             start_times[index], end_times[index], priorities[index] = sender.last_pause
@@ -93,7 +90,6 @@ class SenderTable:
             return
         start_times, end_times, priorities = self._pause_fields
         sender.last_pause = start_times[index], end_times[index], priorities[index]
-        sender.latest_tag = self._fields["latest_tag"][index]
         sender.index = NO_OWNER
         self._senders[index] = _NO_SENDER
         self._free_indexes.append(index)

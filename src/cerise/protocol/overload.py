@@ -3,16 +3,14 @@
 import itertools
 import struct
 
-from cerise.protocol.codes import Kind, Reason
-from cerise.protocol.wire import RESPONSE_REASON_OFFSET, RESPONSE_RECORD, RESPONSE_TAG_WORD
+from cerise.protocol.codes import Kind
+from cerise.protocol.wire import RESPONSE_RECORD, RESPONSE_TAG_WORD
 
 # The offset of the kind, in a request and in its answer.
 KIND_OFFSET = 30
 # In an `overloaded` answer, the milliseconds for which the client must send only urgent requests.
 PAUSE_FIELD = struct.Struct("<H")
 PAUSE_OFFSET = 60
-# The pause of a repeated cancellation that yields to new requests. Only such repeats must wait.
-BACKLOG_PAUSE_MS = 1
 # These requests free capacity, so they are admitted first and never given up.
 URGENT_KINDS = bytes((Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION))
 
@@ -25,19 +23,6 @@ _RESPONSE_WORD_INDEXES = (0, 1, 2, 3, RESPONSE_TAG_WORD, 5, 6, 7)
 def count_urgent_records(records: bytes, record_size: int) -> int:
     """Return how many of these requests or answers have one of URGENT_KINDS."""
     return records[KIND_OFFSET::record_size].translate(_URGENT_FLAGS).count(1)
-
-
-def is_backlog_rejection(responses: bytes) -> bool:
-    """Return whether some answers are `overloaded`, and all of those have BACKLOG_PAUSE_MS."""
-    size = RESPONSE_RECORD.size
-    is_rejected = map(Reason.OVERLOADED.value.__eq__, responses[RESPONSE_REASON_OFFSET::size])
-    has_rejection = False
-    for offset in itertools.compress(range(0, len(responses), size), is_rejected):
-        pause_ms = PAUSE_FIELD.unpack_from(responses, offset + PAUSE_OFFSET)[0]
-        if pause_ms != BACKLOG_PAUSE_MS or responses[offset + KIND_OFFSET] != Kind.CANCEL:
-            return False
-        has_rejection = True
-    return has_rejection
 
 
 def split_urgent_records(records: bytes, record_size: int) -> tuple[bytes, bytes]:

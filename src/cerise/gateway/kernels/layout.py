@@ -133,8 +133,6 @@ SENDER_DTYPE = np.dtype(
         ("sample_key", "<i8"),
         # The highest tag that began a rejected frame, or -1.
         ("rejected_tag", "<i8"),
-        # The latest tag of a request other than an acknowledgement, or -1.
-        ("latest_tag", "<i8"),
         ("site_key", "<u4"),
         # The number of senders that have had this record.
         ("generation", "<u4"),
@@ -229,10 +227,6 @@ STATE_DTYPE = np.dtype(
         ("max_usage", "<f8"),
         # Until this time, the gateway counts as shedding load.
         ("shedding_end_time", "<f8"),
-        # Until this time, clients may repeat cancellations that it has rejected. The credit is the
-        # number of such repeats that keep their priority.
-        ("cancellation_backlog_end_time", "<f8"),
-        ("backlog_credit", "<f8"),
         # Decaying counts of reads, and of those from connections that ignore their pauses.
         ("read_count", "<f8"),
         ("careless_read_count", "<f8"),

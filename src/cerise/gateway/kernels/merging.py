@@ -40,17 +40,10 @@ def has_same_id(first: Words, second: Words) -> bool:
 
 
 @compile_checked_subroutine
-def _compute_expired_index(sender_index: int, client_tag: int) -> Any:
+def _compute_expired_index(request: Record) -> Any:
     """Return an index of `expired_slots`. A sender's consecutive tags never collide."""
-    start = (sender_index * 0x9E3779B1 & 0xFFFFFFFF) >> 32 - EXPIRED_INDEX_BITS
-    return start + client_tag & (1 << EXPIRED_INDEX_BITS) - 1
-
-
-@compile_checked_subroutine
-def has_expired_copy(state: State, sender_index: int, client_tag: int) -> bool:
-    """Return whether a request with this tag has expired, and its slot was not used again."""
-    expired = state.requests[state.expired_slots[_compute_expired_index(sender_index, client_tag)]]
-    return bool(expired.sender_index == sender_index and expired.client_tag == client_tag)
+    start = (int64(request.sender_index) * 0x9E3779B1 & 0xFFFFFFFF) >> 32 - EXPIRED_INDEX_BITS
+    return start + int64(request.client_tag) & (1 << EXPIRED_INDEX_BITS) - 1
 
 
 @compile_checked_subroutine
@@ -67,8 +60,7 @@ def record_expiry(state: State, slot: int) -> None:
         request.expired_sequence, request.successor_sequence = state.sequences[slot], 0
         request.sender_generation = state.senders[request.sender_index].generation
         request.leader_number = state.leader_number
-        index = _compute_expired_index(int64(request.sender_index), int64(request.client_tag))
-        state.expired_slots[index] = slot
+        state.expired_slots[_compute_expired_index(request)] = slot
         state.merge_end_time = max(state.merge_end_time, request.arrival_time + MAX_MERGE_SECONDS)
 
 
@@ -100,8 +92,7 @@ def _find_merged_slot(state: State, expired: Record) -> Any:
 def merge_repeat(state: State, slot: int, now: float) -> None:
     """Let the request just admitted wait for the answer to an expired one, if it repeats that."""
     request = state.requests[slot]
-    index = _compute_expired_index(int64(request.sender_index), int64(request.client_tag))
-    expired_slot = int64(state.expired_slots[index])
+    expired_slot = int64(state.expired_slots[_compute_expired_index(request)])
     if not _is_repeat(state, slot, expired_slot):
         return
     expired = state.requests[expired_slot]

@@ -18,12 +18,6 @@ from cerise.gateway.kernels.admission import (
     sample_rejection,
     should_return_probe,
 )
-from cerise.gateway.kernels.backlog import (
-    expect_backlog,
-    has_room_for_backlog,
-    is_backlog_frame,
-    update_backlog_credit,
-)
 from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
 from cerise.gateway.kernels.layout import (
     CAPACITY_HEADER,
@@ -47,7 +41,7 @@ from cerise.gateway.kernels.merging import merge_repeat
 from cerise.gateway.kernels.outputs import add_frame, add_local_response, add_to_field, get_byte
 from cerise.gateway.kernels.window import LOOKUP_PRIORITY, RESERVATION_PRIORITY, URGENT_PRIORITY
 from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.overload import BACKLOG_PAUSE_MS, PAUSE_OFFSET
+from cerise.protocol.overload import PAUSE_OFFSET
 from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK
 from cerise.protocol.wire import (
     FLEXIBLE_REQUEST_RECORD,
@@ -109,10 +103,8 @@ def _submit_frame(
     priority = LOOKUP_PRIORITY if lookup_count == count else RESERVATION_PRIORITY
     priority = URGENT_PRIORITY if urgent_count == count else priority
     is_blocked = is_budget_empty(state, int64(sender.site_key), now)
-    is_backlog = is_backlog_frame(state, sender_index, words, record_word_count, now)
     admits_all = (
-        (not is_backlog or has_room_for_backlog(state))
-        and (
+        (
             now >= sender.pause_end_time
             or priority > sender.pause_priority
             or are_pauses_ignored(state)
@@ -126,19 +118,13 @@ def _submit_frame(
         and not (is_blocked and has_urgent_charged)
         and admit_frame(state, sender, urgent_count, urgent_count, URGENT_PRIORITY, now)
     )
-    ordinary_count = (count - urgent_count) * admits_all
-    update_backlog_credit(state, ordinary_count, urgent_count * admits_urgent, is_backlog)
     # Without a leader the window fills at any load, and a pause would outlast the outage.
     reason, pause_seconds = int64(Reason.NO_LEADER.value), 0.0
     if state.leader_destination != NO_LEADER and not admits_all:
         reason = int64(Reason.OVERLOADED.value)
-        pause_seconds = BACKLOG_PAUSE_MS / 1000
-        if not is_backlog:
-            pause_seconds = pause_sender(state, sender_index, count, priority, now)
+        pause_seconds = pause_sender(state, sender_index, count, priority, now)
         if not urgent_count:
             sample_rejection(sender, words, pause_seconds, now)
-        elif not admits_urgent:
-            expect_backlog(state, now)
 
     for index in range(count):
         record = words[index * record_word_count : (index + 1) * record_word_count]

@@ -34,7 +34,6 @@ from cerise.gateway.kernels.outputs import (
 )
 from cerise.gateway.kernels.window import (
     URGENT_PRIORITY,
-    detect_growing_queue,
     record_expired_responses,
     record_responses,
 )
@@ -177,7 +176,6 @@ def handle_responses(states: Any, words: Words, source: int, now: float) -> None
         record_expired_responses(state.window, state.expired_latency_seconds, now)
     elif count:
         latency_seconds = state.call_latency_seconds / count
-        detect_growing_queue(state.window, count, latency_seconds, state.open_count, now)
         record_responses(state.window, count, state.timely_count, latency_seconds, now)
 
 

@@ -29,7 +29,7 @@ _MAX_RESPONSE_GAP_SECONDS = 0.02
 # Once the queue is gone it grows slowly, because the sites' pauses hide their demand.
 _HEADROOM_DOUBLING_SECONDS = 0.5
 _MIN_HEADROOM = 128
-# It also decays once the throughput adds only this share to it, since it may then be the queue.
+# The limit can fall no further once the throughput adds only this share to the headroom.
 _LOWEST_THROUGHPUT_SHARE = 0.25
 # A region is also overloaded once it has answered only expired requests for this long, unless
 # their latency has fallen by as much, as it does after a stall.
@@ -38,14 +38,6 @@ _BACKLOG_SECONDS = 0.1
 # stall or a slower disk causes at most two.
 _QUEUE_RISE_COUNT = 3
 _MIN_RISE_SECONDS = 0.005
-# So is one that has answered with a rising latency for this long, if at that rate the open requests
-# need this share of the deadline, and longer than the present answers. One burst is no overload, so
-# they must also have grown by this share of the answers.
-_QUEUE_SAMPLE_SECONDS = 0.03
-_LATE_QUEUE_DEADLINE_SHARE = 0.6
-_MIN_QUEUE_GROWTH_SHARE = 0.25
-# The excess must be more than one batch of the client.
-_MIN_LATE_COUNT = 500
 MAX_LIMIT = 65_536
 # The estimate of the throughput outlasts an election.
 _HALF_LIFE_SECONDS = 0.3
@@ -103,8 +95,6 @@ WINDOW_DTYPE = np.dtype(
         ("region_limits", "<f8", (3, 2)),
         # For the repeats of careless clients. It leaves room for new requests, and little queue.
         ("repeat_limit", "<f8"),
-        # Below it no request is queued, so the repeats of `kernels.backlog` need no credit.
-        ("backlog_limit", "<f8"),
         ("usual_latency_seconds", "<f8"),
         ("target_seconds", "<f8"),
         ("congested_seconds", "<f8"),
@@ -118,13 +108,6 @@ WINDOW_DTYPE = np.dtype(
         # Since when every answer has been for an expired request, or infinity, and the latency.
         ("backlog_start_time", "<f8"),
         ("backlog_latency_seconds", "<f8"),
-        # The current period of continuous answers that have waited in a queue: its start, the
-        # latency and the open requests then, the time of its last answer, and their number.
-        ("queue_start_time", "<f8"),
-        ("queue_latency_seconds", "<f8"),
-        ("queue_open_count", "<i8"),
-        ("queue_end_time", "<f8"),
-        ("queue_response_count", "<i8"),
         ("saturated_time", "<f8"),
         # The lowest limit until that time, and 0 after it.
         ("failover_limit", "<f8"),
@@ -185,11 +168,7 @@ def _set_limits(window: Window, latency_seconds: float, headroom: float, max_lim
     # A rejected urgent request returns, so it does not relieve the gateway. But one that expires
     # leaves the window, so a limit beyond a deadline's throughput would not bound the queue.
     is_overloaded = window.region_headroom < REGION_HEADROOM
-    urgent_limit = region_limit + 2 * margin
-    if is_overloaded:
-        spare_seconds = _MAX_CONGESTED_DEADLINE_SHARE * window.deadline_seconds - latency_seconds
-        spare_count = window.peak_rate * max(spare_seconds, 0.0) + headroom
-        urgent_limit = region_limit + min(region_limit, spare_count)
+    urgent_limit = 2 * region_limit if is_overloaded else region_limit + 2 * margin
     _fill_limits(
         window.region_limits, lookup_limit, region_limit, region_limit + margin, urgent_limit
     )
@@ -197,8 +176,6 @@ def _set_limits(window: Window, latency_seconds: float, headroom: float, max_lim
     light_limit = min(4 * max_limit, limit + margin)
     fast_limit = window.peak_rate * _FAST_TARGET_SHARE * window.target_seconds
     window.repeat_limit = fast_limit + _MIN_HEADROOM / window.gateway_count / 2
-    idle_limit = window.peak_rate * window.usual_latency_seconds
-    window.backlog_limit = idle_limit + _MIN_HEADROOM / window.gateway_count / 2
     _fill_limits(window.limits, lookup_limit, limit, light_limit, urgent_limit)
 
 
@@ -253,12 +230,6 @@ def _is_latency_rising(window: Window) -> bool:
 
 
 @compile_checked_subroutine
-def _is_limit_mostly_headroom(window: Window) -> bool:
-    throughput_count = window.peak_rate * window.target_seconds * window.gateway_count
-    return bool(throughput_count < _LOWEST_THROUGHPUT_SHARE * window.region_headroom)
-
-
-@compile_checked_subroutine
 def _sample_latency(window: Window, count: int, latency_seconds: float, now: float) -> None:
     if not window.sample_response_count:
         window.sample_start_time = now
@@ -273,7 +244,8 @@ def _sample_latency(window: Window, count: int, latency_seconds: float, now: flo
     window.sample_response_count, window.sample_sum_seconds = 0, 0.0
     # Under overload the latency includes the queue, which must not raise its own target. But a
     # latency that the lowest limit does not reduce is the region's own.
-    is_lowest = _is_limit_mostly_headroom(window) and window.region_headroom == _MIN_HEADROOM
+    throughput_count = window.peak_rate * window.target_seconds * window.gateway_count
+    is_lowest = throughput_count < _LOWEST_THROUGHPUT_SHARE * window.region_headroom
     is_lowest &= mean_seconds <= _MAX_TARGET_SHARE * window.deadline_seconds
     if is_lowest or not window.sample_count or now - window.shed_time >= _OVERLOAD_MEMORY_SECONDS:
         window.latency_samples[window.sample_count % _SAMPLE_COUNT] = mean_seconds
@@ -306,9 +278,7 @@ def _record_decisions(window: Window, count: int, latency_seconds: float, now: f
     seconds, headroom = max(now - window.peak_time, 0.0), window.region_headroom
     has_no_queue = latency_seconds < window.usual_latency_seconds + _QUEUE_SECONDS / 2
     is_critical = latency_seconds > _MAX_TARGET_SHARE * window.deadline_seconds
-    is_congested = is_critical or latency_seconds > window.congested_seconds
-    is_critical |= is_congested and _is_limit_mostly_headroom(window)
-    if has_no_queue or (headroom < _OVERLOADED_HEADROOM and not is_congested):
+    if has_no_queue or (headroom < _OVERLOADED_HEADROOM and not is_critical):
         headroom /= 0.5 ** min(seconds / _HEADROOM_DOUBLING_SECONDS, 10.0)
     elif is_critical and headroom <= _OVERLOADED_HEADROOM:
         headroom *= 0.5 ** (min(seconds, _MAX_RESPONSE_GAP_SECONDS) / _HEADROOM_HALF_LIFE_SECONDS)
@@ -321,34 +291,6 @@ def _record_decisions(window: Window, count: int, latency_seconds: float, now: f
     if latency_seconds > window.target_seconds:
         window.late_time = now
     _update_limits(window, now)
-
-
-@compile_checked_subroutine
-def detect_growing_queue(
-    window: Window, count: int, latency_seconds: float, open_count: int, now: float
-) -> None:
-    """Take `count` answers. A sudden overload shows in `open_count` before they become late."""
-    is_queued = latency_seconds > window.usual_latency_seconds + _QUEUE_SECONDS / 4
-    is_continuous = now - window.queue_end_time <= _MAX_RESPONSE_GAP_SECONDS
-    window.queue_end_time, seconds = now, now - window.queue_start_time
-    window.queue_response_count += count
-    if is_queued and is_continuous:
-        if seconds < _QUEUE_SAMPLE_SECONDS:
-            return
-        rate = max(window.queue_response_count / seconds, window.peak_rate)
-        late_seconds = _LATE_QUEUE_DEADLINE_SHARE * window.deadline_seconds
-        late_count = rate * max(late_seconds, latency_seconds + _QUEUE_SECONDS)
-        growth_count = open_count - window.queue_open_count
-        if (
-            open_count > late_count + _MIN_LATE_COUNT
-            and growth_count > _MIN_QUEUE_GROWTH_SHARE * window.queue_response_count
-            and latency_seconds > window.queue_latency_seconds + _MIN_RISE_SECONDS
-        ):
-            window.shed_time = window.slow_time = now
-            headroom = rate * window.gateway_count * _QUEUE_SECONDS / 2
-            window.region_headroom = min(window.region_headroom, headroom)
-    window.queue_start_time, window.queue_response_count = now, 0
-    window.queue_latency_seconds, window.queue_open_count = latency_seconds, open_count
 
 
 @compile_checked_kernel
