@@ -35,7 +35,8 @@ So the first figures for 200 million were those of an overloaded leader. [The tr
 | 500 sites list without a pause for 10 s, with about 20 and 18,000 shifts each: listings; late | Not run | 214 and 27; 0 | 202 and 28; 0 |
 | With 20 million, an encrypted backup; a wipe; a standby: late | 987; 0; 115 | 2,044; 132; 0 | 0; 0; 0 |
 
-The 132 and the 115 were not traced, and did not recur. A listing's own cost, as thread CPU time on a busy machine:
+The 132 and the 115 were not traced. With 200 million, a new standby had 593. `benchmarks.promotion` with its defaults, on six busy cores, accepted again after 5.4 to 5.7 s, and had no violation in three trials.
+A listing's own cost, as thread CPU time on a busy machine:
 
 | Site | 20 million: rows; ms | 200 million: rows; ms |
 | --- | --- | --- |

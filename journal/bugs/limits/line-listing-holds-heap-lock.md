@@ -8,3 +8,4 @@ Found by a developer (a model) with `benchmarks.stored_shifts`. Beside the rated
 - **Fix:** The listing sorts the IDs and searches them, which also takes 68 ms instead of 173.
 - **Wrong guess:** That a loop of short NumPy calls kept taking the GIL back.
 - **Test:** `tests/reservations/test_query_isolation.py`.
+- **Result:** No decision was late in one further run with 200 million shifts.
