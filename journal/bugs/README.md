@@ -512,6 +512,7 @@ The plan, the bookings and the equipment followed different clocks or different 
 
 The importer inferred a column's meaning from its header or its values, and each correction misread another file. [Column mappings](../column-mappings.md) store no guess.
 
+- [A rating, an address or a device number was taken for a total or a date](import/rating-and-address-merge-meters.md)
 - [`CET` in a header did not have to agree with `--timezone`](import/abbreviated-zone-is-ignored.md)
 - [Accept clock ranges across a clock change](import/clock-ranges-read-as-offsets.md)
 - [Check a region's price under the write lock](import/concurrent-imports-store-two-prices.md)

@@ -96,6 +96,20 @@ def importer(tmp_path):
         ("Total of room;1.01", "Total of room;2.04"),
         ("Total of meter: 4711 kWh", "Total of meter: 4712 kWh"),
         ("Number of meter: 4711", "Number of meter: 4712"),
+        ("Rated power: 22 kW", "Rated power: 150 kW"),
+        ("Anschlussleistung [kW];3,7", "Anschlussleistung [kW];7,4"),
+        ("Charger power rating: 3.7 kW", "Charger power rating: 7.4 kW"),
+        ("Contract demand: 500 kW", "Contract demand: 630 kW"),
+        ("Usage for 2010 Main St", "Usage for 2012 Main St"),
+        ("Usage: 120 W 5th Ave", "Usage: 340 W 5th Ave"),
+        ("Address: 12 March Road", "Address: 14 March Road"),
+        ("Asset tag: 101", "Asset tag: 102"),
+        ("Serial: 2024-01-123", "Serial: 2024-02-123"),
+        ("Device: 00:11:22:33:44:55", "Device: 00:11:22:33:44:56"),
+        ("IP: 10.1.1.20", "IP: 10.1.1.21"),
+        ("Rack 1.2.10", "Rack 1.2.11"),
+        ("State: SA", "State: MO"),
+        ("Contact: Jan Meyer", "Contact: Mai Meyer"),
     ],
 )
 def test_title_of_another_meter_needs_a_name(importer, first, second, is_mapped):
@@ -178,6 +192,13 @@ def test_number_that_may_be_an_id_is_not_masked(template):
         ("UTC+1", "UTC+2"),
         ("Erstellt 02.07.2025 10.15 Uhr", "Erstellt 02.08.2025 9.40 Uhr"),
         ("Datum;20250602", "Datum;20250702"),
+        ("Depot North 01.06.25", "Depot North 01.07.25"),
+        ("Depot North Mo 02.06.2025", "Depot North Di 03.06.2025"),
+        ("June 2025 Depot North", "July 2025 Depot North"),
+        ("Depot North, June consumption", "Depot North, July consumption"),
+        ("Lastgang Juni", "Lastgang Juli"),
+        ("Depot North for 2025", "Depot North for 2026"),
+        ("Lastgang 1.6.25 bis 30.6.25", "Lastgang 1.7.25 bis 31.7.25"),
     ],
 )
 def test_title_of_another_period_needs_no_option(importer, first, second):
@@ -198,6 +219,10 @@ def test_title_of_another_period_needs_no_option(importer, first, second):
         ("Verbrauch;1234.56;kWh gesamt", "Verbrauch;987.12;kWh gesamt"),
         ("Energy cost;123.45;EUR incl. VAT", "Energy cost;99.10;EUR incl. VAT"),
         ("Anzahl der Messwerte;35040", "Anzahl der Messwerte;35136"),
+        ("Demand in period: 512 kW", "Demand in period: 498 kW"),
+        ("Höchste Leistung im Zeitraum: 512 kW", "Höchste Leistung im Zeitraum: 498 kW"),
+        ("Spitzenleistung;512,5 kW", "Spitzenleistung;498,1 kW"),
+        ("Peak: 512 W at 14:00", "Peak: 498 W at 15:00"),
     ],
 )
 def test_labelled_total_is_masked(first, second):
@@ -385,6 +410,30 @@ def test_direction_in_neutral_words_needs_a_decision(importer, title, label):
 
     lines = "Energy from grid", "start_utc;Value [kW]", *ROWS
     assert importer.import_lines(*lines, name="depot") == {"depot": 4}
+
+
+@pytest.mark.parametrize(
+    "label",
+    [
+        "EnergyToGrid",
+        "energy-to-grid",
+        "Active energy (-)",
+        "Active energy -",
+        "1.0.2.8.0.255",
+        "2.5.0",
+        "Delivered to network",
+        "Delivered by customer",
+        "Terug levering",
+        "Energy to net",
+    ],
+)
+def test_header_that_may_state_a_direction_needs_a_decision(importer, label):
+    """Case `export_header_is_load`."""
+    with pytest.raises(InputError):
+        importer.import_lines(f"start_utc;{label} [kW]", *ROWS)
+
+    for load in ("EnergyFromGrid", "Energy delivered", "Usage to date", "1.8.0"):
+        assert importer.import_lines(f"start_utc;{load} [kW]", *ROWS, name="A") == {"A": 4}
 
 
 def test_title_with_the_stated_name_needs_no_decision(importer):

@@ -19,7 +19,7 @@ from cerise.learning.history.formats.layout import (
     list_cells,
 )
 from cerise.learning.history.formats.publishers import apply_publisher_conventions
-from cerise.learning.history.formats.quantities import classify_columns, parse_label
+from cerise.learning.history.formats.quantities import classify_columns, parse_label, split_words
 from cerise.learning.history.formats.saved_options import check_overrides, check_title_units
 from cerise.learning.history.formats.sections import (
     describes_file,
@@ -43,6 +43,10 @@ from cerise.learning.history.units import classify_unit, normalize_unit, parse_u
 _Rows = Sequence[Sequence[str]]
 # Unlike the name of a site or meter, that of a customer states no direction.
 _CUSTOMER_TITLE = re.compile(r"(customer|kunde)( name)?[:;][^:;]*")
+# These mean consumption only if no other word says who delivers.
+_RELATIVE_WORD = re.compile(r"(?i)delivered|(?<![a-z])levering")
+# A minus sign, or a register's code.
+_DIRECTION_MARK = re.compile(r"[-\u2212]\)?$|\d\.\d+\.\d")
 
 
 def map_columns(
@@ -215,9 +219,12 @@ def _propose_columns(
 
 def _is_unexplained(column: Column) -> bool:
     """Return whether a load's header may be an unknown word for another quantity."""
-    label = parse_label(column.series or "")
+    text = _RELATIVE_WORD.sub(" ", column.series or "")
+    label = parse_label(text)
     words = [x for x in label.name.split() if x.isalpha() and not SITE_HEADER.fullmatch(x)]
-    return column.role == "load" and bool(words) and "consumption" not in label.classes
+    has_direction = _DIRECTION_MARK.search(text) or "to" in split_words(text)
+    is_doubtful = bool(words or has_direction)
+    return column.role == "load" and is_doubtful and "consumption" not in label.classes
 
 
 def _adopt_stored_role(

@@ -104,13 +104,18 @@ class _Rank(NamedTuple):
     is_plain: bool = False
 
 
+def _separate_words(text: str) -> str:
+    return re.sub(r"(?<=[a-z])((?<!\bk)(?=[A-Z])|-(?=[a-zA-Z]))", " ", text)
+
+
 def split_words(header: str) -> list[str]:
     """Return the lower-case words of `header`, which may be in snake case or camel case."""
-    return re.findall(r"[^\W_]+", re.sub(r"(?<=[a-z])(?<!\bk)(?=[A-Z])", " ", header).lower())
+    return re.findall(r"[^\W_]+", _separate_words(header).lower())
 
 
 @functools.lru_cache(maxsize=4096)
 def parse_label(text: str) -> Label:
+    text = _separate_words(text)
     for pattern, words in _PHRASES.items():
         text = pattern.sub(f" {words} ", text)
     matches = {word: _WORD.fullmatch(word) for word in split_words(text) if not parse_unit(word)}

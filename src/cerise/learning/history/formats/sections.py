@@ -31,7 +31,7 @@ _FULL_DATE = rf"({_YEAR}[-./]{_MONTH_NUMBER}[-./]{_DAY}|{_DAY}[-./]{_DAY}[-./]{_
 _DECIMAL = r"(\d{1,3}([.,']\d{3}){1,4}|\d{1,12})[.,]\d{1,9}(?![.,]?\d)"
 _NUMBER = rf"({_DECIMAL}|\d{{1,12}})"
 # In `120 W Main St`, the letter is no unit.
-_UNIT = r"([kmg]?wh\b|[kmg]w\b|w\b(?!\.? [^\W\d])|%|€|eur\b)"
+_UNIT = r"([kmg]?wh\b|[kmg]w\b|w\b(?!\.? (?!(at|on|am|um)\b)\w)|%|€|eur\b)"
 _TOTAL_WORD = (
     r"total|sum|summe|gesamt(verbrauch|energie|summe)?|(max|min)(imum)?|average|mittelwert|peak"
     r"|anzahl|count|rows|zeilen|records"
@@ -79,11 +79,8 @@ _VARIABLE_PARTS = (
     rf"(?P<amount_label>\b{_QUANTITY_LABEL}({_UNIT_SUFFIX})? ?([:;=] ?|(?=-?{_NUMBER} ?{_UNIT}))"
     rf"|(^|(?<=; ))({_TOTAL_WORD}) )-?({_DECIMAL}(?![:/-])|{_NUMBER}(?= ?{_UNIT}))",
     # A longer label must name a quantity and no meter. Its amount needs a unit, or else a decimal
-    # comma and a label that starts with a `_TOTAL_WORD`. A power may be a rating, which tells
-    # meters apart, unless the label says that it is a statistic.
+    # comma and a label that starts with a `_TOTAL_WORD`.
     rf"(?P<total_label>(^|(?<=; ))(?=[^;:=\d]{{0,40}}\b{_QUANTITY_LABEL})"
-    rf"((?=[^;:=\d]{{0,40}}\b({_TOTAL_WORD}|highest|lowest)\b)"
-    rf"|(?![^;:=\d]{{1,40}}[:;=] ?{_NUMBER} ?[kmg]?w\b))"
     rf"(?![^;:=\d]{{0,40}}{_METER_WORD}\b)(?P<total_word>({_TOTAL_WORD}) )?[^;:=\d]{{1,40}}[:;=] ?)"
     rf"-?({_NUMBER}(?= ?{_UNIT})|(?(total_word)[\d.]{{1,15}},\d{{1,9}}(?=;|$)|(?!)))",
     rf"(?P<count_label>\b((number|no\.?) of|anzahl( der)?|total) {_ROW_WORD} ?[:;=] ?)\d{{1,9}}\b",
@@ -100,11 +97,51 @@ _MASK = "\0"
 _CREATION_WORD = re.compile(
     r"(?i)\b(generated|exported|export(?=\W?dat(e|um)))\W*(on|at|by|\d|dat)"
 )
+_POWER = re.compile(r"[\d \[(][kmg]?w\b")
+_STATISTIC = re.compile(
+    rf"\b(({_TOTAL_WORD}|highest|lowest|mean)\b|höchst|niedrigst|spitze|mittl|maximal|minimal"
+    r"|durchschnitt)|(^|; )demand\b"
+)
+_KNOWN_WORD = re.compile(
+    rf"{_DATE_PREFIX}|{_PERIOD_WORD}|{_QUANTITY_LABEL}|{_MONTH}|{_WEEKDAY}|{_ROW_WORD}"
+    r"|at|in|and|und|through|report|data|daten|load|lastgang"
+)
+# These also start names and addresses, as in `12 March Road`, `for 2010 Main St` and `Jan Meyer`.
+_NAME_START = re.compile(
+    rf"{_DATE_PREFIX}{_YEAR}|\D*\d\d? ({_MONTH})|jan|mar|mai|may|jun|sun|april|august"
+)
+# These also follow labels, as in `Asset tag: 101`, `Rack 1.2.10` and `State: SA`.
+_LABELLED_VALUE = re.compile(r"tag\W+\d+|(\d[-.]\d\d?|\d\d[-.]\d)[-.]\d\d|mo|di|mi|do|fr|sa|so")
+_MAX_LABEL_LENGTH = 50
+
+
+def _may_name_meter(match: re.Match[str]) -> bool:
+    """Return whether the text around a variable part leaves open that it tells meters apart."""
+    start, end = match.span()
+    part, after = match[0], match.string[end : end + _MAX_LABEL_LENGTH]
+    before = match.string[max(0, start - _MAX_LABEL_LENGTH) : start]
+    # A power may be a rating, unless its label says that it is a statistic.
+    if part[-1].isdigit() and _POWER.search(part + re.sub(r"^(;? ?\w+\b).*|.*", r"\1", after)):
+        return not _STATISTIC.search(before + part)
+    # So is a part of a longer code, such as `2024-01-123`, `10.1.1.20` or `00:11:22:33`.
+    if (separator := re.search(r"\d([-.:])\d+$", part)) and not re.search(_FULL_DATE, part):
+        mark = re.escape(separator[1])
+        is_continued = re.match(rf"{mark}\d", after) or re.search(rf"\d{mark}$", before)
+        if is_continued and not re.match(rf"-{_YEAR}\b", after):
+            return True
+    neighbour = None
+    if _NAME_START.fullmatch(part):
+        neighbour = re.match(r" ([^\W\d]+)", after)
+    elif _LABELLED_VALUE.fullmatch(part) and re.match(r"$|;", after):
+        neighbour = re.search(r"([^\W\d]+):? $", before)
+    return neighbour is not None and not _KNOWN_WORD.fullmatch(neighbour[1])
 
 
 def _mask_match(match: re.Match[str]) -> str:
+    if match["identifier"] or _may_name_meter(match):
+        return match[0]
     labels = match.group("amount_label", "total_label", "count_label", "integer_label")
-    return match["identifier"] or "".join(filter(None, labels)) + _MASK
+    return "".join(filter(None, labels)) + _MASK
 
 
 def mask_title(cells: Iterable[str]) -> str:
