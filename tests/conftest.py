@@ -3,6 +3,7 @@
 import gc
 import os
 import signal
+import sys
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 from unittest import mock
@@ -101,6 +102,14 @@ def isolate_state_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterato
     """Keep the clients' request logs out of the user's home directory."""
     with mock.patch.dict(os.environ, XDG_STATE_HOME=str(tmp_path_factory.mktemp("state"))):
         yield
+
+
+@pytest.fixture(autouse=True)
+def release_run_locks() -> Iterator[None]:
+    """A process keeps two descriptors for each cluster in which it has requested shifts."""
+    yield
+    if module := sys.modules.get("cerise.client.request_log"):
+        module._run_locks.clear()
 
 
 @pytest.fixture(scope="module")

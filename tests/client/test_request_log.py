@@ -28,6 +28,7 @@ from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded.*:DeprecationWarning")
 START = datetime.now(UTC) + timedelta(hours=1)
+FROM_SOUTH = {"source": "south", "destination": "north"}
 
 
 @pytest.fixture(scope="module")
@@ -65,12 +66,12 @@ class Site:
         options.setdefault("on_revocation", lambda shift: self.stopped_ids.append(shift.id))
         return kind(*self.credentials, **options)
 
-    async def revoke_shift(self, client, shift_id):
+    async def revoke_shift(self, client, shift_id, source="north"):
         """Return whether `client` acknowledges after its callback."""
         handler = client._revocations
-        handler.handle_revocation(Shift(shift_id, "revoked", "curtailed", source="north"))
-        await wait_until_true(lambda: ("north", shift_id) in handler._known_keys)
-        await wait_until_true(lambda: not handler._unacknowledged_by_source.get("north"))
+        handler.handle_revocation(Shift(shift_id, "revoked", "curtailed", source=source))
+        await wait_until_true(lambda: (source, shift_id) in handler._known_keys)
+        await wait_until_true(lambda: not handler._unacknowledged_by_source.get(source))
         assert self.stopped_ids[-1] == shift_id
         return shift_id in self.acknowledged_ids
 
@@ -198,6 +199,22 @@ async def test_listener_waits_for_a_restart_with_another_command(site, outcome):
         await wait_until_true(lambda: site.acknowledged_ids == [shift.id])
 
 
+@pytest.mark.parametrize("is_subscribed", [False, True])
+@run_in_loop
+async def test_listener_waits_only_for_other_programs_that_listen_to_the_source(
+    site, is_subscribed
+):
+    async with site.create_client("booking") as earlier:
+        shift = await earlier.request_shift(replace(create_request(), **FROM_SOUTH))
+    async with (
+        site.create_client("unrelated") as other,
+        site.create_client("listener", acknowledges_foreign_shifts=True) as listener,
+    ):
+        other.subscribe(["south"] * is_subscribed)
+
+        assert await site.revoke_shift(listener, shift.id, "south") != is_subscribed
+
+
 @run_in_loop
 async def test_takeover_acknowledges_more_shifts_than_a_client_remembers(site, monkeypatch):
     monkeypatch.setattr("cerise.client.revocations._MAX_KNOWN_COUNT", 2)
@@ -306,6 +323,26 @@ def test_subprocess_is_another_program(tmp_path):
     source = f"{NAME_PROGRAM}\nimport subprocess as s, sys; s.run([sys.executable, 'monitor.py'])"
 
     assert len(set(read_program_name("-c", source, directory=tmp_path).splitlines())) == 2
+
+
+SET_AUTHKEY = "import multiprocessing; multiprocessing.current_process().authkey = b'manager'\n"
+
+
+@pytest.mark.parametrize("start_method", [None, "spawn", "forkserver"])
+def test_subprocess_with_the_same_authkey_is_another_program(tmp_path, start_method):
+    (tmp_path / "loads.py").write_text(
+        f"{SET_AUTHKEY}{NAME_PROGRAM}\nimport subprocess, sys\n"
+        "subprocess.run([sys.executable, 'monitor.py'], check=True)"
+    )
+    launcher = (
+        f"if __name__ == '__main__':\n    context = multiprocessing.get_context({start_method!r})\n"
+        f"    arguments = {NAME_PROGRAM!r}, {{'__name__': '__main__'}}\n"
+        "    context.Process(target=exec, args=arguments).start()"
+    )
+    (tmp_path / "monitor.py").write_text(SET_AUTHKEY + (launcher if start_method else NAME_PROGRAM))
+
+    loads_name, monitor_name = read_program_name("loads.py", directory=tmp_path).splitlines()
+    assert loads_name != monitor_name
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a restart changes variables too")
@@ -630,7 +667,7 @@ def test_lookup_reads_a_small_part_of_a_burst(credentials, monkeypatch, tmp_path
     log.record_requests(7, [(id_high, id_low, *fields) for id_low in range(10_000)])
 
     sizes = [path.stat().st_size for path in log.directory.glob("*/*")]
-    assert sum(sizes) == 160_000
+    assert sum(sizes) == 200_000
     assert max(sizes) < sum(sizes) / 32
 
 

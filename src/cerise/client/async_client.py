@@ -348,7 +348,11 @@ class AsyncClient:
 
     async def acknowledge_revocation(self, shift_id: str, source: str | None = None) -> Shift:
         """Confirm that a revoked shift's load has stopped, which frees its capacity."""
-        return await self._resolve_reference(Kind.ACKNOWLEDGE_REVOCATION, shift_id, source)
+        shift = await self._resolve_reference(Kind.ACKNOWLEDGE_REVOCATION, shift_id, source)
+        if shift.status == "revoked":
+            # Other clients may be waiting for this one.
+            self._request_log.resolve_claim(self._site_key, shift.id, True, shift.source)
+        return shift
 
     @_repeat_for_new_names
     @_repeat_for_new_regions
@@ -692,6 +696,8 @@ class AsyncClient:
                 self._revocations.callback = self._on_revocation
                 self.subscribe(self._list_subscriptions())
             self._subscribed_indexes.add(region_index)
+            source = self.alliance.topology.regions[region_index].name
+            self._request_log.record_subscription(self._site_key, source)
             self._start_subscription(self._get_channel(region_index))
 
     def _start_subscription(self, channel: RegionChannel) -> None:

@@ -3,14 +3,14 @@
 A request appends an entry to a file that its ID selects, in a directory that is deleted after its
 window. As a directory fills, its new entries go to tiers with more files.
 
-For each of its sites, a client with a revocation callback locks its own byte in two ranges of
-each lock file: its program's and that of all programs. The kernel releases them at the exit.
+For each of its sites, a client with a revocation callback holds a lock in its program's range, and
+one in the range of each source region to which it listens. A process of an unnamed program also
+locks its run's byte from its first request until it exits.
 A lost entry only leaves a revocation unacknowledged, so no file is synchronized.
 """
 
 import contextlib
 import enum
-import fcntl
 import hashlib
 import logging
 import os
@@ -18,34 +18,30 @@ import secrets
 import shutil
 import struct
 import time
-import weakref
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
-from cerise.client.ownership import OwnershipFile
-from cerise.client.program_identity import get_default_program_name
+from cerise.client.byte_locks import HOLDER_NUMBER_COUNT, ByteLocks, RangeName, list_holders
+from cerise.client.program_identity import get_default_program_name, get_run_id
 from cerise.config.alliance import Alliance
 from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import DAEMON_ID_MARK, RequestFields, parse_shift_id
-from cerise.runtime.lock import FLOCK_RECORD
 
-# The numbers of a program and of a client. An entry is this and then the key's digest, so a
+# The numbers of a program, a run and a client. An entry is this and then the key's digest, so a
 # truncated entry matches no key.
-_REQUESTER = struct.Struct("<II")
+_REQUESTER = struct.Struct("<III")
 _PROGRAM_BIT = 1 << 31
-_CLIENT_NUMBER_COUNT = 1 << 31
 # In place of a requester: its program has stopped the load.
-_STOPPED = _REQUESTER.pack(0, 0)
+_STOPPED = _REQUESTER.pack(0, 0, 0)
 # In place of a program's number: the client has filtered the revocation out, or has run its
 # callback for a shift that it may not acknowledge.
 _DISCLAIMED = 1
-# In place of a program's number in a lock's offset.
-_ALL_PROGRAMS = 0
+_RUNS_RANGE = ("runs",)
 # The halves of the ID, and the site key.
 _KEY = struct.Struct("<QQI")
-_ENTRY_SIZE = 16
+_ENTRY_SIZE = 20
 # An ID's time in periods of 2**16 ms.
 _PERIOD_SHIFT = 32
 _PERIOD_SECONDS = 2**16 / 1000
@@ -58,11 +54,10 @@ _DIRECTORY_COUNT = 64
 _MAX_SIZE_BY_SHARD_COUNT = {1: 4096, 8: 4096, 64: 65_536, 512: 65_536}
 _SHARD_COUNTS = (*_MAX_SIZE_BY_SHARD_COUNT, 4096)
 _MAX_DELETION_COUNT = 16
-# Network file systems share only a file's locks, and only the directory's last as long as entries.
-_LOCK_NAMES = ("lock", ".")
 _DAEMON_MARK = int(DAEMON_ID_MARK, 16)
 _logger = logging.getLogger("cerise.client")
-_locking_logs: weakref.WeakSet["RequestLog"] = weakref.WeakSet()
+# By directory and run number. They outlive the clients.
+_run_locks: dict[tuple[Path, int], ByteLocks] = {}
 
 
 class Claim(enum.Enum):
@@ -70,7 +65,7 @@ class Claim(enum.Enum):
 
     # This client, or nobody, since the requester has stopped it.
     OWN = enum.auto()
-    # Another open client with a callback.
+    # Another open client with a callback, or another live run that has requested the shift.
     OPEN_CLIENT = enum.auto()
     # A program that is unknown, has ended, has no callback or has disclaimed the shift.
     FOREIGN = enum.auto()
@@ -88,12 +83,6 @@ def _get_state_directory() -> Path:
 
 def _compute_digest(site_key: int, id_high: int, id_low: int) -> bytes:
     return hashlib.blake2s(_KEY.pack(id_high, id_low, site_key), digest_size=8).digest()
-
-
-def _compute_lock_offset(site_key: int, program_number: int) -> int:
-    """Return the start of the range that has one byte for each client number."""
-    digest = hashlib.blake2s(_REQUESTER.pack(program_number, site_key), digest_size=4).digest()
-    return (int.from_bytes(digest) >> 1) * _CLIENT_NUMBER_COUNT
 
 
 def _compute_expiry_period(id_high: int, lifetime: int) -> int:
@@ -140,13 +129,16 @@ class RequestLog:
         name = program_name or get_default_program_name()
         digest = hashlib.blake2s(os.fsencode(name), digest_size=4).digest()
         self._program_number = int.from_bytes(digest) | _PROGRAM_BIT
-        self._client_number = secrets.randbelow(_CLIENT_NUMBER_COUNT)
-        self._requester = _REQUESTER.pack(self._program_number, self._client_number)
+        # The runs of a named program count as one, with the number 0.
+        self._run_number = 0 if program_name else 1 + get_run_id() % (HOLDER_NUMBER_COUNT - 1)
+        self._client_number = secrets.randbelow(HOLDER_NUMBER_COUNT)
+        self._requester = _REQUESTER.pack(
+            self._program_number, self._run_number, self._client_number
+        )
         self._has_callback = has_callback
         self._acknowledges_foreign_shifts = acknowledges_foreign_shifts
-        self._lock_files: list[OwnershipFile] = []
-        self._site_keys: set[int] = set()
-        self._locked_site_keys: set[int] = set()
+        self._client_locks = ByteLocks(self.directory, self._client_number)
+        self._run_lock: ByteLocks | None = None
         self._has_opened_file = False
         self._cleanup_seconds = 0.0
         self._has_warned = False
@@ -171,6 +163,9 @@ class RequestLog:
         if time.monotonic() >= self._cleanup_seconds:
             self._delete_expired_entries()
         unwritten_entries: dict[int, tuple[str, bytes]] = {}
+        if self._run_number and self._run_lock is None:
+            key = self.directory, self._run_number
+            self._run_lock = _run_locks.setdefault(key, ByteLocks(*key))
         # Without the lock, an entry would read as that of a client that has ended.
         is_locked = self.acquire_lock(site_key)
         for name, digests in entries_by_directory.items():
@@ -189,7 +184,14 @@ class RequestLog:
         """Free the memory of an entry from `record_requests` whose request has booked nothing."""
         self._unwritten.get(name, set()).discard(digest)
 
-    def resolve_claim(self, site_key: int, shift_id: str, has_stopped: bool) -> Claim:
+    def resolve_claim(
+        self,
+        site_key: int,
+        shift_id: str,
+        has_stopped: bool,
+        source: str | None = None,
+        has_replaced: bool = False,
+    ) -> Claim:
         """Return whose shift it is, and record whether this client stops or disclaims it."""
         id_high, id_low = parse_shift_id(shift_id)
         digest = _compute_digest(site_key, id_high, id_low)
@@ -199,14 +201,18 @@ class RequestLog:
         for name in names:
             try:
                 requesters = self._read_requesters(name, digest)
-                claim = self._find_claim(site_key, requesters)
             except OSError:
                 return Claim.UNREADABLE
             if requesters:
+                try:
+                    claim = self._find_claim(site_key, source, requesters, has_replaced)
+                except OSError:
+                    # A lock that cannot be queried may be held.
+                    claim = Claim.OPEN_CLIENT
                 if has_stopped and claim is Claim.OWN:
                     mark = _STOPPED
                 else:
-                    mark = _REQUESTER.pack(_DISCLAIMED, self._client_number)
+                    mark = _REQUESTER.pack(_DISCLAIMED, 0, self._client_number)
                 if requesters.isdisjoint((mark, _STOPPED)):
                     self._append_entries(name, mark, [digest])
                 return claim
@@ -222,75 +228,63 @@ class RequestLog:
             return False
 
     def acquire_lock(self, site_key: int) -> bool:
-        """Lock unless already locked or without a callback. Return False if that fails."""
-        if not self._has_callback:
-            return True
-        self._site_keys.add(site_key)
+        """Take this client's and this run's missing locks. Return False if that fails."""
+        if self._run_lock is not None and not self._lock_range(self._run_lock, _RUNS_RANGE):
+            return False
+        range_name = site_key, self._program_number
+        return not self._has_callback or self._lock_range(self._client_locks, range_name)
+
+    def record_subscription(self, site_key: int, source: str) -> None:
+        """Show other clients that this one receives the site's revocations from `source`."""
+        if self._has_callback and (site_key, source) not in self._client_locks.range_names:
+            self.acquire_lock(site_key)
+            self._lock_range(self._client_locks, (site_key, source))
+
+    def release_lock(self) -> None:
+        """The bytes stay locked while a forked process that has made a call is open."""
+        self._client_locks.release_ranges()
+
+    def _lock_range(self, locks: ByteLocks, range_name: RangeName) -> bool:
         try:
-            files = self._lock_files
-            if not (files and files[0].is_open and os.fstat(files[0].descriptor).st_nlink):
-                files = [
-                    OwnershipFile(self._open_file(_LOCK_NAMES[0], os.O_RDONLY)),
-                    OwnershipFile(os.open(self.directory, os.O_RDONLY)),
-                ]
-                self._lock_files, self._locked_site_keys = files, set()
-                _locking_logs.add(self)
-            if site_key not in self._locked_site_keys:
-                for key in self._site_keys - self._locked_site_keys:
-                    for program in (self._program_number, _ALL_PROGRAMS):
-                        offset = _compute_lock_offset(key, program) + self._client_number
-                        lock = FLOCK_RECORD.pack(fcntl.F_RDLCK, os.SEEK_SET, offset, 1, 0)
-                        for file in files:
-                            fcntl.fcntl(file.descriptor, fcntl.F_OFD_SETLK, lock)
-                    self._locked_site_keys.add(key)
+            locks.lock_range(range_name, self._open_file)
         except OSError as error:
             self._warn_unwritable(error)
             return False
         return True
 
-    def release_lock(self) -> None:
-        """The bytes stay locked while a forked process that has made a call is open."""
-        self._lock_files, self._site_keys = [], set()
-
-    def _find_claim(self, site_key: int, requesters: set[bytes]) -> Claim:
+    def _find_claim(
+        self, site_key: int, source: str | None, requesters: set[bytes], has_replaced: bool
+    ) -> Claim:
         if self._requester in requesters or _STOPPED in requesters:
             return Claim.OWN
-        pairs = [_REQUESTER.unpack(each) for each in requesters]
-        disclaimers = sorted(
-            {self._client_number, *(client for program, client in pairs if program == _DISCLAIMED)}
-        )
-        is_own = any(program == self._program_number for program, _ in pairs)
-        for program, client in pairs:
+        entries = [_REQUESTER.unpack(each) for each in requesters]
+        disclaimers = {client for program, _, client in entries if program == _DISCLAIMED}
+        disclaimers.add(self._client_number)
+        is_own = any(program == self._program_number for program, _, _ in entries)
+        for program, run, client in entries:
             if program == _DISCLAIMED:
                 continue
-            if is_own:
-                ranges = [] if client in disclaimers else [(client, client + 1)]
-            else:
-                # Another program may have been restarted, so any of its clients may stop the load.
-                starts = [0, *(each + 1 for each in disclaimers)]
-                ranges = list(zip(starts, [*disclaimers, _CLIENT_NUMBER_COUNT], strict=True))
-            # After a restart with another command, the requester has another program number.
-            awaits_all = self._acknowledges_foreign_shifts and not is_own
-            offset = _compute_lock_offset(site_key, _ALL_PROGRAMS if awaits_all else program)
-            for start, end in ranges:
-                if start < end and any(
-                    self._is_locked(name, offset + start, end - start) for name in _LOCK_NAMES
-                ):
-                    return Claim.OPEN_CLIENT
+            # Another program may have been restarted, so any of its clients may stop the load.
+            clients = list_holders(self.directory, (site_key, program)) - disclaimers
+            if not is_own:
+                if self._acknowledges_foreign_shifts:
+                    # After a restart with another command, it has another program number.
+                    clients |= list_holders(self.directory, (site_key, source)) - disclaimers
+            elif has_replaced or not self._run_number or run == self._run_number:
+                clients &= {client}
+            elif (
+                not self._acknowledges_foreign_shifts
+                and client not in disclaimers
+                and list_holders(self.directory, _RUNS_RANGE, run)
+            ):
+                # The requester's run is alive, so this one may be another program of its command.
+                return Claim.OPEN_CLIENT
+            elif clients:
+                # Any client of the command that receives the revocation may be the restart.
+                clients &= list_holders(self.directory, (site_key, source)) | {client}
+            if clients:
+                return Claim.OPEN_CLIENT
         return Claim.OWN if is_own else Claim.FOREIGN
-
-    def _is_locked(self, name: str, offset: int, length: int) -> bool:
-        """Return whether a client holds a lock in the `length` bytes at `offset`, or may."""
-        try:
-            descriptor = os.open(self.directory / name, os.O_RDONLY)
-            try:
-                query = FLOCK_RECORD.pack(fcntl.F_WRLCK, os.SEEK_SET, offset, length, 0)
-                record = fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, query)
-            finally:
-                os.close(descriptor)
-        except OSError as error:
-            return not isinstance(error, FileNotFoundError)
-        return bool(FLOCK_RECORD.unpack(record)[0] != fcntl.F_UNLCK)
 
     def _read_requesters(self, directory_name: str, digest: bytes) -> set[bytes]:
         requesters: set[bytes] = set()
@@ -386,12 +380,3 @@ class RequestLog:
             shutil.rmtree(self.directory / name, ignore_errors=True)
         delay_seconds = 1 if len(names) > _MAX_DELETION_COUNT else _PERIOD_SECONDS
         self._cleanup_seconds = time.monotonic() + delay_seconds
-
-
-def _release_inherited_locks() -> None:
-    """A forked process receives no revocation until its first call, which locks again."""
-    for log in _locking_logs:
-        log.release_lock()
-
-
-os.register_at_fork(after_in_child=_release_inherited_locks)

@@ -304,7 +304,7 @@ class RevocationHandler:
             self._queue_callback(callback, shift)
         elif self.requests is not None and not self._is_site_daemon:
             log, site_key = self.requests
-            log.resolve_claim(site_key, shift.id, has_stopped=False)
+            log.resolve_claim(site_key, shift.id, has_stopped=False, source=shift.source)
 
     async def _repeat_filter(self, shift: Shift) -> bool:
         await asyncio.sleep(_RETRY_SECONDS)
@@ -396,9 +396,11 @@ class RevocationHandler:
         if self.requests is None or key in self._unacknowledged_by_source.get(key[0], ()):
             return False
         log, site_key = self.requests
-        claim = log.resolve_claim(site_key, key[1], has_stopped=True)
         start_seconds, had_replaced = self._awaited.get(key, (time.monotonic(), False))
         has_replaced |= had_replaced
+        claim = log.resolve_claim(
+            site_key, key[1], has_stopped=True, source=key[0], has_replaced=has_replaced
+        )
         if claim is Claim.UNREADABLE and key not in self._awaited:
             _logger.warning("cannot read %s for the shift %s; retrying", log.directory, key[1])
         if claim in (Claim.OPEN_CLIENT, Claim.UNREADABLE):
@@ -436,8 +438,9 @@ class RevocationHandler:
                     warning_seconds = now_seconds
                     _logger.warning(
                         "%d revoked shifts, such as %s, hold capacity until on_revocation returns "
-                        "in another open client on this machine, that client ends, or the request "
-                        "log is readable again",
+                        "in another open client on this machine, that client or the requesting "
+                        "process ends, or the request log is readable again; processes that stop "
+                        "each other's loads need the same program_name",
                         len(self._awaited),
                         shift_id,
                     )
