@@ -10,7 +10,8 @@ from older copies of its disks. `cerise region recover` named no unconfirmed lin
   It is the leader's choice, so entries of version 6 replay as before. A leader of release 0.5.0 still has the bug.
 - **Considered only.** Converting the settings after the cold start would change the replay of version 6. Proposing nothing until the peers confirm the log would need
   a way to halt without an entry. Requiring the limits of only one peer would miss a change whose marker had not reached that peer.
-- **Cost.** Such a recovery needs `cerise line confirm`, and revokes the undecided shifts with `region_recovered`, even if the peers had every change.
-  That happens after a rollback from version 6 to disks of version 5 (the case's control), and with a copy that has not yet heard from an added region which has since joined.
+- **Cost.** Such a recovery needs `cerise line confirm`, even if the peers had every change (the case's control). It revokes every shift in doubt with `region_recovered`, as each recovery under version 5 did.
+  That includes shifts whose sites were told `accepted` just before the loss, and whose commit had reached no other region. This entry first named only undecided ones.
+  The first fix also charged that cost to [copies of later versions](rollback-before-added-region-revokes-acceptance.md).
 - **Test.** `test_rollback_before_version_6_leaves_lines_unconfirmed` in `tests/reservations/simulation/test_rollback.py`. Without the fix, all 8 of its cases accept 300 MW.
   The two tests after it check that other recoveries need no confirmation.

@@ -1,23 +1,29 @@
 """A region whose disks were all rolled back halts once any peer's state contradicts its log."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from cerise.config.alliance import Node, Role
 from cerise.errors import UnavailableError
-from cerise.protocol.codes import Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ListLines, ReadTotals, ScanShifts, SetLimit
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.metrics import describe_replica
+from tests.reservations.simulation.clients import Gateway
 from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.nodes import SimulatedReplica
 from tests.reservations.support import (
     CENTRAL,
+    CHAIN,
     NORTH,
     NORTH_TO_CENTRAL,
     NORTH_TO_SOUTH,
     SOUTH,
     TRIANGLE,
+    create_alliance,
     create_change,
     create_new_change,
 )
@@ -328,3 +334,84 @@ def test_recovery_without_the_limits_of_an_unjoined_region_needs_no_confirmation
     machine = grid.get_machine(NORTH)
     assert machine.streams.get_own_epoch() > 0
     assert not machine.lines.is_unconfirmed(NORTH_TO_SOUTH)
+
+
+def install_alliance(grid, alliance, regions):
+    grid.alliance = alliance
+    for node in (node for region in regions for node in grid.groups[region].nodes):
+        node.application.update_alliance(alliance)
+
+
+def add_south(grid):
+    """Add a third region to a grid of north and central."""
+    topology, revision = create_alliance(CHAIN), grid.alliance.revision + 1
+    alliance = replace(topology, revision=revision, active_version=grid.alliance.active_version)
+    create_replica = partial(SimulatedReplica, grid, SOUTH)
+    grid.groups.append(grid.simulation.add_group("region2", 3, create_replica))
+    grid.gateways.append([Gateway(grid, SOUTH, index) for index in range(2)])
+    install_alliance(grid, alliance, (NORTH, CENTRAL))
+    grid.simulation.run_for(3)
+
+
+def accept_shift_in_doubt(grid):
+    """Return a shift that north has accepted, although central has only its hold."""
+    leader = grid.groups[NORTH].get_leader()
+    shift = grid.request_shift(NORTH, CENTRAL, 1000)
+    grid.simulation.run_until(lambda: len(grid.get_machine(CENTRAL).store.live_rows) > 0)
+    leader.application.host.send_to_peer = lambda *_: None
+    grid.simulation.run_until(lambda: shift.last_status == Status.ACCEPTED)
+    assert grid.get_machine(CENTRAL).store.live_rows["status"].tolist() == [Status.PENDING]
+    return shift
+
+
+@pytest.mark.parametrize(("first_version", "active_version"), [(7, 7), (6, 6), (5, 7)])
+def test_rollback_before_an_added_region_keeps_acceptances(first_version, active_version):
+    grid = SimulatedGrid(0, lines=CHAIN[:1], active_version=first_version)
+    alliance = replace(grid.alliance, revision=2, active_version=active_version)
+    install_alliance(grid, alliance, (NORTH, CENTRAL))
+    grid.simulation.run_for(2)
+    disks = copy_disks(grid)
+    add_south(grid)
+    shift = accept_shift_in_doubt(grid)
+    record_exports_before_rollback(grid)
+    roll_back_north(grid, disks)
+    # The recovery then starts from a snapshot that knows south, and lacks its limits.
+    for node in grid.groups[NORTH].nodes:
+        node.application._snapshotter.start_snapshot(node.application.applied_index, 0)
+    grid.simulation.run_for(1)
+    roll_back_north(grid, copy_disks(grid))
+
+    recover_north(grid)
+    grid.submit(shift, Kind.LOOKUP)
+    grid.simulation.run_for(1)
+
+    assert shift.statuses == {Status.ACCEPTED}
+    assert not grid.get_machine(NORTH).lines.is_unconfirmed(NORTH_TO_CENTRAL)
+    check_exports(grid)
+
+
+@pytest.mark.parametrize("has_old_manifest", [False, True])
+def test_lost_version_5_limit_that_only_an_added_region_saw_is_unconfirmed(has_old_manifest):
+    grid = SimulatedGrid(0, lines=CHAIN[:1], active_version=5)
+    disks, old_alliance = copy_disks(grid), grid.alliance
+    partition_north(grid, CENTRAL)
+    add_south(grid)
+    set_limit(grid, NORTH_TO_CENTRAL, 100_000)
+    alliance = replace(grid.alliance, revision=grid.alliance.revision + 1, active_version=6)
+    for node in grid.groups[NORTH].nodes:
+        node.crash()
+    grid.simulation.run_for(0.1)
+    install_alliance(grid, alliance, (CENTRAL, SOUTH))
+    partition_north(grid, SOUTH)
+    # With its old manifest, a leader of release 0.5.0 takes version 6 from central's frames.
+    grid.alliance = old_alliance if has_old_manifest else alliance
+    roll_back_north(grid, disks)
+    assert grid.get_machine(NORTH).lines.is_replicated
+    grid.alliance = alliance
+
+    grid.simulation.call_later(0.1, grid.simulation.network.heal)
+    recover_north(grid)
+    shift = grid.request_shift(NORTH, CENTRAL, 300_000)
+    grid.simulation.run_for(1)
+
+    assert (shift.last_status, shift.last_reason) == (Status.REFUSED, Reason.LINE_UNCONFIRMED)

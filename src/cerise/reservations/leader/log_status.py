@@ -35,12 +35,18 @@ class LogStatus:
         # The latest ID time that a rolled-back log can have admitted, once this leader knows of it.
         self._lost_id_ceiling_ms = _MAX_TIME_MS
         self._admission_window_seconds = 0
-        self._joined_regions: set[int] = set()
+        # By direction, the owners that have joined.
+        self._joined_owners: dict[int, int] = {}
 
     def update_alliance(self, alliance: Alliance) -> None:
         self.raise_version(alliance.active_version)
         self._admission_window_seconds = alliance.topology.reservations.admission_window_seconds
-        self._joined_regions = set(alliance.list_joined_regions())
+        joined_regions = alliance.list_joined_regions()
+        self._joined_owners = {
+            direction: item.source
+            for direction, item in enumerate(alliance.topology.list_directions())
+            if item.source in joined_regions
+        }
 
     def raise_version(self, version: int) -> None:
         """Write every further entry in at least the cluster `version`, which must be active.
@@ -67,21 +73,21 @@ class LogStatus:
 
         A log treats its settings as replicated from its first entry of cluster version 6, also if
         it has lost entries of version 5. It applies no message of a peer that has seen those
-        entries, so it then lacks that peer's limits.
+        entries, so it then lacks that peer's limits. A region that was added later has seen none.
         """
         machine = self._machine
         may_be_rolled_back = machine.recovery.cold_region_count or machine.streams.halted_regions
         if not (self.is_rebuild_due() and may_be_rolled_back and machine.lines.is_replicated):
             return False
-        copies, directions = machine.line_replication.copies, machine.configuration.directions
+        copies = machine.line_replication.copies
         # Forwarded offers of sinks also create a copy, but without the limits of lines.
         replicated_owners = {
             owner
-            for direction, (owner, _, _) in enumerate(directions)
+            for direction, owner in self._joined_owners.items()
             if owner in copies and copies[owner].count_steps(direction, LIMIT_SUBJECT) > 0
         }
-        owners = {owner for owner, _, _ in directions} & self._joined_regions
-        return bool(owners - {machine.region, *replicated_owners})
+        missing_owners = {*self._joined_owners.values()} - {machine.region, *replicated_owners}
+        return any(owner < machine.recovery.version_5_region_count for owner in missing_owners)
 
     def awaits_old_lease(self) -> bool:
         """Return whether new IDs are rejected, because a replaced group may still answer them."""

@@ -25,6 +25,7 @@ from typing import Any, Protocol
 
 import numpy as np
 
+from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.version_rules import (
     answers_after_commit,
     applies_version_7_rules,
@@ -123,6 +124,9 @@ class Recovery:
         self.accepted_shifts: Records = np.empty(0, BOOKING_DTYPE)
         # During a cold start, how many regions the log knew when it began. Otherwise 0.
         self.cold_region_count = 0
+        # No region from this index on can have seen an entry of cluster version 5 of this log.
+        # Only a leader reads it, and a replica that has loaded an old snapshot overestimates it.
+        self.version_5_region_count = 0
         # The state before the messages of the current entry.
         self._was_rebuilding = self._was_restoring = self._was_exact = False
         self._unreported_mask = 0
@@ -162,6 +166,11 @@ class Recovery:
         get_register = self._machine.get_register
         mask = get_register("resending_mask") & ~get_register("rebuilding_mask")
         return mask if mask and self.phase == Phase.COLD_START else 0
+
+    def record_configuration(self, epochs: Sequence[int]) -> None:
+        """Call with each configuration's `epochs`, which are empty before cluster version 6."""
+        count = min(self.version_5_region_count, len(epochs))
+        self.version_5_region_count = count if epochs else MAX_REGION_COUNT
 
     def begin_cold_start(self) -> None:
         """Apply an entry with `is_cold_start`. An empty log has no regions, so it is exempt."""

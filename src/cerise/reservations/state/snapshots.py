@@ -8,6 +8,7 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 
+from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.version_rules import (
     applies_version_7_rules,
     stores_line_changes_at_peers,
@@ -88,6 +89,8 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     sink_counters: list[int] = []
     # From version 7.
     uncounted_counters: list[int] = []
+    # Releases before 0.6.0 omit it. The configuration then lowers it to the regions that it knows.
+    version_5_region_count: int = MAX_REGION_COUNT
 
 
 def create_image(machine: StateMachine) -> Image:
@@ -122,6 +125,7 @@ def create_image(machine: StateMachine) -> Image:
         sink_counters=counters[len(lines.initial_limits_kw) :],
         uncounted_counters=sorted(lines.uncounted_counters),
         cold_region_count=machine.recovery.cold_region_count,
+        version_5_region_count=machine.recovery.version_5_region_count,
         recovered_acceptances=machine.recovery.accepted_shifts.tobytes(),
     )
 
@@ -190,6 +194,7 @@ def restore_machine(
         machine.line_replication.load_image(image.lines)
     for change, excess in image.refused_limits:
         lines.refused_limits.add_refusal(change, excess)
+    machine.recovery.version_5_region_count = image.version_5_region_count
     machine.apply_configuration(image.configuration)
     lines.add_sinks(image.sink_counters)
     machine.recovery.cold_region_count = image.cold_region_count

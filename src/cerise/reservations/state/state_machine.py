@@ -361,6 +361,7 @@ class StateMachine:
             self.routing = create_routing(configuration, self.line_replication.sink_checks)
             self.lines.add_directions(configuration)
             self.streams.add_regions(len(configuration.routes))
+            self.recovery.record_configuration(configuration.epochs)
             self._set_register("operator_share_percent", configuration.sharing.operator_percent)
             self._set_register("site_share_percent", configuration.sharing.site_percent)
             self.refresh_arrays()
