@@ -7,9 +7,10 @@ from datetime import timedelta
 import pytest
 
 from cerise.cli.client_options import ClusterAccess
-from cerise.client import AsyncClient, Client, LimitChange, channel
+from cerise.client import AsyncClient, Client, ClosureChange, LimitChange, channel
 from cerise.config.alliance import Role, load_alliance
 from cerise.identity.principal import TokenRole
+from cerise.protocol.shifts import ShiftCodec
 from tests.gateway.support import TIMEOUT_SECONDS, allocate_start, create_request
 from tests.support.clusters import (
     format_topology,
@@ -151,3 +152,25 @@ def test_acknowledgement_frees_a_line_that_the_manifest_lacks(grid, run_command)
 
         assert [each["line"] for each in result["directions"]] == ["parallel"]
         assert site.list_shifts().shifts == []
+
+
+def test_connected_client_names_a_line_that_its_manifest_lacks(grid):
+    """Case `new_line_has_wrong_name`."""
+    cluster, old_path, _ = grid
+    token = issue_test_token(cluster, TokenRole.CONTROL, 1)
+    with Client(cluster.path, token, timeout_seconds=TIMEOUT_SECONDS) as owner:
+        owner.change_line("north-south", "south", ClosureChange(closed=True))
+
+    async def request_shift():
+        alliance, token = load_alliance(cluster.path), issue_test_token(cluster, site_index=18)
+        async with AsyncClient(alliance, token, timeout_seconds=TIMEOUT_SECONDS) as client:
+            await client.get_shift(request.id, "south")
+            # As if it had connected before the line was added.
+            client._tracker.alliance = load_alliance(old_path)
+            client._tracker.codec = ShiftCodec(client.alliance.topology)
+            return await client.request_shift(request)
+
+    request = create_request(allocate_start(), 1000, "south", "north")
+    shift = asyncio.run(request_shift())
+
+    assert (shift.status, shift.route) == ("accepted", ("parallel",))

@@ -41,12 +41,14 @@ _Result = TypeVar("_Result")
 class _Exchange:
     """The results of one frame of requests."""
 
-    __slots__ = ("finished", "first_tag", "requests", "shifts")
+    __slots__ = ("finished", "first_tag", "outdated_responses", "requests", "shifts")
 
     def __init__(self, first_tag: int, requests: Sequence[RequestFields]) -> None:
         self.first_tag = first_tag
         self.requests = requests
         self.shifts: dict[int, Shift] = {}
+        # Those that were decoded with a manifest that lacks a line or an interface.
+        self.outdated_responses: tuple[ShiftResponse, ...] = ()
         self.finished: asyncio.Future[None] = asyncio.Future()
 
     def set_shift(self, tag: int, shift: Shift) -> None:
@@ -178,6 +180,10 @@ class RegionChannel:
             for tag in tags:
                 self._exchanges_by_tag.pop(tag, None)
             raise
+        if exchange.outdated_responses:
+            await self._wait_for_names()
+            for response in exchange.outdated_responses:
+                exchange.shifts[response.tag] = self._tracker.codec.decode_response(response)
         return [exchange.shifts[tag] for tag in tags]
 
     async def call(self, call: Call, result_type: type[_Result], timeout_seconds: float) -> _Result:
@@ -223,12 +229,14 @@ class RegionChannel:
         )
 
     def deliver_responses(self, records: bytes) -> None:
-        decode_response = self._tracker.codec.decode_response
+        codec = self._tracker.codec
         for fields in wire.RESPONSE_RECORD.iter_unpack(records):
             response = ShiftResponse(*fields)
-            self._exchanges_by_tag.pop(response.tag).set_shift(
-                response.tag, decode_response(response)
-            )
+            exchange = self._exchanges_by_tag.pop(response.tag)
+            placeholder_count = codec.placeholder_count
+            exchange.set_shift(response.tag, codec.decode_response(response))
+            if codec.placeholder_count != placeholder_count:
+                exchange.outdated_responses += (response,)
 
     def abandon_request(self, tag: int, is_uncertain: bool) -> None:
         exchange, error = self._exchanges_by_tag.pop(tag), self._pool.error
@@ -341,6 +349,17 @@ class RegionChannel:
         link.call_count += 1
         request = wire.MANIFEST_REQUEST.pack(self._tracker.alliance.revision)
         link.transport.write(encode_frame(SiteFrame.MANIFEST, request))
+
+    async def _wait_for_names(self) -> None:
+        """Wait for a newer manifest or for every gateway's reply, as long as for one attempt."""
+
+        def is_finished() -> bool:
+            is_asking = any(link.is_open for link in self._manifest_links)
+            return not is_asking or self._tracker.codec is not codec
+
+        codec = self._tracker.codec
+        self.request_manifest()
+        await self._signal.wait_until(is_finished, self._session.attempt_seconds)
 
     def _adopt_manifest(self, link: Link, content: bytes) -> None:
         try:

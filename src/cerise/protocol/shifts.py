@@ -342,6 +342,8 @@ class ShiftCodec:
         self._region_names = {index: region.name for index, region in enumerate(topology.regions)}
         self._region_indexes = {name: index for index, name in self._region_names.items()}
         self._routes: dict[bytes, tuple[str, ...]] = {}
+        # How often a line or interface that `topology` lacks has been given a placeholder.
+        self.placeholder_count = 0
 
     def get_region_index(self, name: str) -> int:
         """Return the index of region `name`, or raise InputError."""
@@ -351,17 +353,19 @@ class ShiftCodec:
     def get_line_name(self, direction: int) -> str:
         """Return the name of a direction's line, which may be newer than this manifest."""
         lines = self.topology.lines
-        return (
-            lines[direction // 2].name if direction // 2 < len(lines) else f"line{direction // 2}"
-        )
+        if direction // 2 < len(lines):
+            return lines[direction // 2].name
+        self.placeholder_count += 1
+        return f"line{direction // 2}"
 
     def get_route(self, directions: bytes) -> tuple[str, ...]:
         """Return the line names of a record's route."""
         route = self._routes.get(directions)
         if route is None:
-            route = self._routes[directions] = tuple(
-                self.get_line_name(each) for each in directions if each != NO_DIRECTION
-            )
+            placeholder_count = self.placeholder_count
+            route = tuple(self.get_line_name(each) for each in directions if each != NO_DIRECTION)
+            if self.placeholder_count == placeholder_count:
+                self._routes[directions] = route
         return route
 
     def encode_request(self, request: ShiftRequest) -> RequestFields:
@@ -468,7 +472,10 @@ class ShiftCodec:
         if not 0 < counter <= LAST_INTERFACE_COUNTER:
             return None
         interface = self.topology.find_interface(counter)
-        return interface.name if interface else f"interface{LAST_INTERFACE_COUNTER - counter}"
+        if interface:
+            return interface.name
+        self.placeholder_count += 1
+        return f"interface{LAST_INTERFACE_COUNTER - counter}"
 
     def _encode_destinations(self, names: Sequence[str]) -> tuple[int, bytes]:
         if not 0 < len(set(names)) == len(names) <= MAX_DESTINATION_COUNT:
