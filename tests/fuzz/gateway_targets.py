@@ -55,7 +55,7 @@ class _Replicas:
     def check_lease(self) -> bool:
         return True
 
-    async def call_leader(self, call: control.ControlCall) -> bytes:
+    async def call_leader(self, call: control.ControlCall, *_options: object) -> bytes:
         msgspec.msgpack.encode(call)
         raise UnavailableError("no replica runs")
 

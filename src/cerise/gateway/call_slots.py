@@ -1,7 +1,8 @@
 """Limits the calls that one operator and token role has in progress."""
 
 import asyncio
-from collections import Counter
+import math
+from collections import Counter, OrderedDict
 
 from cerise.errors import UnavailableError
 from cerise.identity.principal import Principal, TokenRole
@@ -11,16 +12,25 @@ MAX_CONCURRENT_CALL_COUNT = 8
 # Of one site's calls, running or waiting, so that it cannot block its operator's other sites.
 MAX_CONCURRENT_SITE_CALL_COUNT = 2
 _MAX_WAIT_SECONDS = 2.0
+# A site daemon awaits a page for 2 s, and the leader's queue takes up to 0.5 s of that.
+_OVERDUE_SECONDS = 0.25
 
 
 class CallSlots:
-    """Sites wait for a slot in the order of their arrival. Other roles have no queue."""
+    """Sites wait for a slot in the order of their arrival. Other roles have no queue.
+
+    The first page of a listing yields to all other calls after _OVERDUE_SECONDS. Otherwise a full
+    queue would give each slot to a call whose caller is about to leave.
+    """
 
     def __init__(self) -> None:
-        self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_CALL_COUNT)
+        self._free_count = MAX_CONCURRENT_CALL_COUNT
         self._counts_by_site: Counter[int] = Counter()
+        # Both are in the order of arrival, with the loop's time from which a call is overdue.
+        self._waiters: OrderedDict[asyncio.Future[None], float] = OrderedDict()
+        self._overdue_waiters: OrderedDict[asyncio.Future[None], float] = OrderedDict()
 
-    async def acquire_slot(self, principal: Principal) -> None:
+    async def acquire_slot(self, principal: Principal, starts_listing: bool) -> None:
         """Raise UnavailableError, or return when the call may start."""
         is_site = principal.role is TokenRole.SITE
         own_count = self._counts_by_site[principal.site_index]
@@ -29,7 +39,7 @@ class CallSlots:
         self._counts_by_site[principal.site_index] += 1
         try:
             async with asyncio.timeout(_MAX_WAIT_SECONDS if is_site else 0):
-                await self._semaphore.acquire()
+                await self._wait_for_slot(_OVERDUE_SECONDS if starts_listing else math.inf)
         except TimeoutError:
             self._counts_by_site[principal.site_index] -= 1
             raise UnavailableError(
@@ -39,6 +49,41 @@ class CallSlots:
             self._counts_by_site[principal.site_index] -= 1
             raise
 
+    def has_waiters(self) -> bool:
+        return bool(self._waiters or self._overdue_waiters)
+
     def release_slot(self, principal: Principal) -> None:
         self._counts_by_site[principal.site_index] -= 1
-        self._semaphore.release()
+        self._transfer_slot()
+
+    async def _wait_for_slot(self, overdue_seconds: float) -> None:
+        if self._free_count > 0:
+            self._free_count -= 1
+            return
+        loop = asyncio.get_running_loop()
+        waiter = loop.create_future()
+        self._waiters[waiter] = loop.time() + overdue_seconds
+        try:
+            await waiter
+        except asyncio.CancelledError:
+            self._waiters.pop(waiter, None)
+            self._overdue_waiters.pop(waiter, None)
+            if not waiter.cancelled():
+                # The task was cancelled after it had got the slot.
+                self._transfer_slot()
+            raise
+
+    def _transfer_slot(self) -> None:
+        """Give a slot to the oldest call that is not overdue, or else to the newest that is."""
+        while self._waiters or self._overdue_waiters:
+            if self._waiters:
+                waiter, overdue_time = self._waiters.popitem(last=False)
+                if waiter.get_loop().time() > overdue_time:
+                    self._overdue_waiters[waiter] = overdue_time
+                    continue
+            else:
+                waiter, _ = self._overdue_waiters.popitem()
+            if not waiter.cancelled():
+                waiter.set_result(None)
+                return
+        self._free_count += 1

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Callable
 
 import msgspec
 
@@ -16,6 +17,7 @@ from cerise.gateway.watchers import ShiftWatchers
 from cerise.identity.tls import get_node_identity
 from cerise.protocol.capacity import ReadHints
 from cerise.protocol.control import ControlCall, GetStatus, ReplicaStatus
+from cerise.protocol.listings import QUEUE_TIMEOUT_MESSAGE
 from cerise.protocol.replica_wire import (
     CONTROL_CALL_METHOD,
     REBUILDING_PAYLOAD,
@@ -118,8 +120,13 @@ class ReplicaGroup:
         elif now - self._dispatcher.state.leader_time > _LEADER_SILENCE_SECONDS:
             self._drop_leader(leader)
 
-    async def call_leader(self, call: ControlCall | ReadHints) -> bytes:
-        """Return the encoded result of `call`, repeating it across leader changes."""
+    async def call_leader(
+        self, call: ControlCall | ReadHints, should_yield: Callable[[], bool] = lambda: False
+    ) -> bytes:
+        """Return the encoded result of `call`, repeating it across leader changes.
+
+        A call that times out in the leader's queue is repeated too, unless `should_yield()`.
+        """
         request = msgspec.msgpack.encode(call)
         deadline = time.monotonic() + CALL_TIMEOUT_SECONDS
         # The last attempt may end with the deadline or a leader change, which explains nothing.
@@ -131,6 +138,8 @@ class ReplicaGroup:
                     return await self._call_until_leader_changes(leader, request, deadline)
                 except UnavailableError as error:
                     causes.append(str(error))
+                if causes[-1] == QUEUE_TIMEOUT_MESSAGE and should_yield():
+                    break
                 refusal_count = refusal_count + 1 if leader is self._leader else 0
                 if refusal_count == _MAX_REFUSAL_COUNT:
                     break

@@ -31,6 +31,7 @@ from cerise.protocol.control import (
     ReadSchedule,
 )
 from cerise.protocol.health import EarlierCounts, RegionHealth
+from cerise.protocol.listings import is_listing_start
 from cerise.protocol.shifts import ShiftCodec
 from cerise.runtime.context import NodeContext
 from cerise.transport.engine.engine import Engine
@@ -121,7 +122,7 @@ class GatewayServices:
             return msgspec.msgpack.encode(snapshot.create_report(principal, call))
         key = principal.operator_index, principal.role, isinstance(call, GetStatus)
         slots = self._call_slots[key]
-        await slots.acquire_slot(principal)
+        await slots.acquire_slot(principal, is_listing_start(call))
 
         def finish_call(task: asyncio.Task[bytes]) -> None:
             slots.release_slot(principal)
@@ -129,7 +130,7 @@ class GatewayServices:
                 task.exception()
 
         # The leader works on a call even if its caller disconnects, so it keeps its slot.
-        task = asyncio.create_task(self._forward_call(principal, call))
+        task = asyncio.create_task(self._forward_call(principal, call, slots))
         task.add_done_callback(finish_call)
         return await asyncio.shield(task)
 
@@ -153,7 +154,9 @@ class GatewayServices:
         region = alliance.topology.regions[self.region_index]
         self.dispatcher.set_gateway_count(region.gateway_count)
 
-    async def _forward_call(self, principal: Principal, call: ControlCall) -> bytes:
+    async def _forward_call(
+        self, principal: Principal, call: ControlCall, slots: CallSlots
+    ) -> bytes:
         topology = self.context.alliance.topology
         if isinstance(call, GetStatus):
             authorization.require_staff_role(principal)
@@ -181,6 +184,9 @@ class GatewayServices:
         elif not isinstance(call, ReadSchedule | ListSinkNames):
             shift_filter = authorization.restrict_filter(principal, topology, call.filter)
             call = msgspec.structs.replace(call, filter=shift_filter)
+        if is_listing_start(call):
+            # The leader would take a repetition for a new call, whose caller still waits.
+            return await self.replicas.call_leader(call, slots.has_waiters)
         return await self.replicas.call_leader(call)
 
     def sample_counts(self) -> None:

@@ -13,6 +13,7 @@ from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.capacity import ReadHints
 from cerise.protocol.codes import INTERVAL_MS, SINK_COUNTER_BASE
+from cerise.protocol.listings import is_listing_start
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.raft.driver.administrator_calls import describe_member
 from cerise.reservations.leader.leader import RegionLeader
@@ -231,8 +232,7 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
             )
 
         def add_query(prepare_job: Callable[[], Job]) -> None:
-            starts_listing = isinstance(call, control.ListShifts) and not call.cursor
-            caller = _identify_caller(call.filter)._replace(starts_listing=starts_listing)
+            caller = _identify_caller(call.filter)._replace(starts_listing=is_listing_start(call))
             # The result may show an acceptance whose response still waits.
             delayed_reply = partial(reply_after_commit_record, leader, reply)
             add_protected_query(machine, leader, caller, call, delayed_reply, prepare_job)

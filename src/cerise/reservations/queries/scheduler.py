@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from cerise.errors import CeriseError, InputError, UnavailableError
+from cerise.protocol.listings import QUEUE_TIMEOUT_MESSAGE
 from cerise.reservations.host import THREAD_COUNTS, ReplicaHost
 
 Result = msgspec.Struct | CeriseError
@@ -129,7 +130,7 @@ class QueryScheduler:
 
         try:
             if self._host.get_monotonic_seconds() > query.expiry_seconds:
-                raise UnavailableError("the operator's other calls took too long; retry later")
+                raise UnavailableError(QUEUE_TIMEOUT_MESSAGE)
             job = query.create_job()
         except (InputError, UnavailableError) as error:
             query.reply(error)
