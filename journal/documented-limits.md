@@ -88,6 +88,6 @@ These are small wrong answers that the journal records, mostly from reading. Nob
 | [Tokens](bugs/identity/full-node-drops-revocation.md) | An unreached node with 2,000 other revocations of an operator drops a further one |
 | [Rounds](bugs/rounds/resumed-operator-aborts-round.md) | A resumed operator can abort one round. After [a round offset](round-offset.md), `round list` misdates older rounds. With a trainer that adds no noise, [a checkpoint's gradient](bugs/rounds/checkpoint-gradient-in-ordinary-sum.md) can enter an ordinary sum |
 | [Privacy](privacy-ids.md) | If the ledger and `daily-round` are both lost, the reported epsilon omits the rounds without a ledger |
-| [Sites' time](site-time.md) | After a start with a wrong clock and no network, a second restart loses the correction of the energy accounts. A job is credited whole seconds |
+| [Sites' accounts](site-accounts.md) | A job is credited whole seconds, so it can lack one for each change of power |
 | [Sites' jobs](equipment-constraints.md) | A nearly full site can refuse a job with a minimum power that fits. [A half-written `jobs.toml`](bugs/sites/rewritten-job-file-yields-to-waiting-job.md) is read after 30 s |
 | [Import](bugs/import/daily-register-with-dropout.md) | A register with as many wrong runs as resets, or [a very short one](bugs/import/short-register-is-load.md), is stored as a load |

@@ -28,7 +28,7 @@ Offsets count from the boot clock. A wrong operator and region together now outv
   The wrong clock had settled the stored setpoints, and had admitted a refused job, which then took an admitted one's capacity. When two sources first agree, the site
   now settles those setpoints until the actual time of its start, and restores the previous process's admissions before it tests the other jobs.
   Testing those again too refused a job without slack, through rounding. A longer wait was only considered:
-  it delays every site without a network, and any limit can be exceeded. A second restart before the first agreement loses this correction.
+  it delays every site without a network, and any limit can be exceeded. A second restart before the first agreement lost this correction, [until it was stored](bugs/sites/second-restart-keeps-wrong-credit.md).
 - **A step of the wall clock waits for one read of log time,** or a site without training would follow it before the region can object.
 - **Two rules for two clocks stay:** deciding earlier for an operator that is ahead, and keeping setpoints for a wall clock that is behind. The initial plan deleted
   them, but a depot never needed a gateway before, so its network may not reach one.
