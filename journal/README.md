@@ -224,6 +224,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An independent check of the promises about load shifts](promise-check-0.5.md)
 - [An independent check of training, sites and fleets](training-check-0.5.md)
 - [The limits that 0.5.0 documented, and what became of each](documented-limits.md)
+- [The check of the promises for 0.6.0](promise-check-0.6.md)
 - [Review of the checks that changed after 0.5.0](review-of-changed-checks.md)
 
 ## Bugs
