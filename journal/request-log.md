@@ -50,9 +50,37 @@ Each of these rules decided that some difference between two processes does not 
 
 Two pairs of cases look alike to a client, so one of each stays open, with an expected failure:
 
-- A new `HOSTNAME` after a restart looks like `ROLE=monitor`. Nearly every restart changes some variable, so variables are ignored. Programs that differ only in them, or in a file that they read, need names, or one frees the other's lines.
+- A new `HOSTNAME` after a restart looks like `ROLE=monitor`. Nearly every restart changes some variable, so variables are ignored. Programs that differ only in them, or in a file that they read, need names. [Locks cover](#programs-with-one-command) a load whose process is alive.
 - `worker.py book` and then `worker.py resume` look like `manage.py loads` and `manage.py monitor`, and a new release's directory like another program's. These count as two programs. Without a name, the earlier shifts keep their lines, with a warning that names the parameter.
   A client that acknowledges foreign shifts [waits for every open client](bugs/client/listener-frees-shift-of-changed-command.md), so it does not free them early.
+
+## Programs with one command
+
+Let A book a shift, and B be another unnamed program with the same command, whose callback only logs. The rule of identity stayed as it was, since each change had caused a regression.
+Instead, each start has a random run number, which forks and workers inherit, and a process locks that run's byte from its first request until it exits.
+
+| At the revocation | Before | Now |
+| --- | --- | --- |
+| A's client is open, with a callback | B waits | The same |
+| A is alive, and has no callback or has closed its client | B freed the line | B waits for the run's lock |
+| A has restarted, and listens to the source | B freed the line during A's callback | Each waits for all listeners of that command and source, and the last acknowledges |
+| A has exited, and its load runs on without a restart | B frees the line | The same |
+| A has restarted, and polls or has not subscribed | B frees the line | The same |
+| A and B are forks or workers of one process | One program | The same |
+
+The last three cannot be told from one program that must acknowledge:
+
+- In the fourth, B sees an ended requester and no other process. So does a restart. That B started first shows nothing: so does a standby instance, or the new process of a rolling restart while the old one still books.
+- In the fifth, B sees an ended requester and a process that does not listen. So does a restart beside a second instance that uses other sources, or beside a dashboard. Waiting for that process would hold the line as long as it runs.
+- The sixth is a program that books in a pool and stops its loads in the parent.
+
+A `program_name` states that its processes stop each other's loads, so named programs take no such lock. Neither does it delay a client that has replaced the shift, or one with `acknowledges_foreign_shifts`.
+
+| Only considered | Why not |
+| --- | --- |
+| A lock for each client without a callback | It ends with `close`, and blocks a program that books with one client and listens with another |
+| Comparing the variables of two live processes | Launchers give each instance its own, such as `HOSTNAME` |
+| The run's number as a part of the client's | It keeps entries at 16 bytes, but one of the two would have 15 bits |
 
 ## Cost
 

@@ -603,6 +603,17 @@ def test_growing_log_takes_few_blocks_and_finds_every_entry(create_log):
     assert claims == {Claim.OWN}
 
 
+@pytest.mark.parametrize("batch_size", [10, 103, 1700])
+def test_log_takes_two_blocks_and_at_most_200_bytes_for_each_request(create_log, batch_size):
+    log, (id_high, _, *fields) = create_log(), create_fields()
+    for start in range(0, 3400, batch_size):
+        end = start + batch_size
+        log.record_requests(7, [(id_high, id_low, *fields) for id_low in range(start, end)])
+
+        file_blocks = sum(-(-path.stat().st_size // 4096) for path in log.directory.glob("*/*"))
+        assert 4096 * (1 + file_blocks) <= 8192 + 200 * end
+
+
 def test_rare_requests_for_a_distant_window_share_directories(create_log):
     log, (id_high, id_low, *fields) = create_log(), create_fields(end_hours=40)
     for minute in range(600):

@@ -7,6 +7,10 @@ Case `request_log_disk_overhead`, found on real processes by an independent test
 - **Only considered:** One file and then 64, which takes 800 bytes for each request at five a second.
 - **Test:** `test_growing_log_takes_few_blocks_and_finds_every_entry` and the two tests beside it in `tests/client/test_request_log.py`.
 
+The case still fails as written, with 378 to 441 bytes for each request against its limit of 160. Its 130 requests have six or seven lifetimes, each of which takes a directory with one file.
+That part is bounded: nine lifetimes have at most 65 directories of 8 kB each, or 4.8 MB. The rest was at most 159 bytes for each request, just after a new tier began, and 21 to 22 at 100,000 (batches of 1 to 1,700, entries of 20 bytes).
+The manual gave only an entry's size, and now gives both bounds. A first file outside its directory was only considered: it would still take up to 220 bytes for each request in that case.
+
 Cost, in CPU time on a loaded machine, from three alternating runs with up to 118,000 entries in one minute:
 
 | | Before | After |

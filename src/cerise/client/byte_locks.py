@@ -4,11 +4,12 @@ A range is named by a tuple, and has one byte for each holder's number. The kern
 locks when their process exits.
 """
 
+import contextlib
 import fcntl
 import hashlib
 import os
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from cerise.client.ownership import OwnershipFile
@@ -27,6 +28,24 @@ def _compute_offset(range_name: RangeName) -> int:
     return (int.from_bytes(digest) >> 1) * HOLDER_NUMBER_COUNT
 
 
+def _are_current(files: list[OwnershipFile]) -> bool:
+    return bool(files and files[0].is_open and os.fstat(files[0].descriptor).st_nlink)
+
+
+def _list_locked_bytes(descriptor: int, start: int, end: int) -> Iterator[int]:
+    """Yield the offsets from `start` to before `end` that another open file description locks."""
+    spans = [(start, end)]
+    while spans:
+        start, end = spans.pop()
+        if start < end:
+            query = FLOCK_RECORD.pack(fcntl.F_WRLCK, os.SEEK_SET, start, end - start, 0)
+            record = fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, query)
+            lock_type, _, offset, *_ = FLOCK_RECORD.unpack(record)
+            if lock_type != fcntl.F_UNLCK:
+                yield (offset := max(offset, start))
+                spans += [(start, offset), (offset + 1, end)]
+
+
 class ByteLocks:
     """The locks of the holder `number` in `directory`."""
 
@@ -43,7 +62,7 @@ class ByteLocks:
         if range_name not in self.range_names:
             unlocked_names.add(range_name)
             self.range_names.add(range_name)
-        if not (files and files[0].is_open and os.fstat(files[0].descriptor).st_nlink):
+        if not _are_current(files):
             files = [
                 OwnershipFile(open_file(_LOCK_NAMES[0], os.O_RDONLY)),
                 OwnershipFile(os.open(self._directory, os.O_RDONLY)),
@@ -60,32 +79,22 @@ class ByteLocks:
     def release_ranges(self) -> None:
         self._state, self.range_names = ([], set()), set()
 
+    def list_holders(self, range_name: RangeName) -> set[int]:
+        """Return the holders' numbers in the range, which may omit this one.
 
-def list_holders(directory: Path, range_name: RangeName, number: int | None = None) -> set[int]:
-    """Return the numbers that hold a lock in the range. With `number`, query only that one."""
-    offset, numbers = _compute_offset(range_name), set()
-    for name in _LOCK_NAMES:
-        try:
-            descriptor = os.open(directory / name, os.O_RDONLY)
-        except FileNotFoundError:
-            continue
-        try:
-            spans = [(0, HOLDER_NUMBER_COUNT) if number is None else (number, number + 1)]
-            while spans:
-                start, end = spans.pop()
-                if start >= end:
-                    continue
-                query = FLOCK_RECORD.pack(
-                    fcntl.F_WRLCK, os.SEEK_SET, offset + start, end - start, 0
-                )
-                record = fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, query)
-                lock_type, _, lock_offset, *_ = FLOCK_RECORD.unpack(record)
-                if lock_type != fcntl.F_UNLCK:
-                    numbers.add(holder := max(lock_offset - offset, start))
-                    spans += [(start, holder), (holder + 1, end)]
-        finally:
-            os.close(descriptor)
-    return numbers
+        Each query scans all locks of the file, and one through `files` skips this holder's.
+        """
+        offset, files = _compute_offset(range_name), self._state[0]
+        if not _are_current(files):
+            files = []
+            for name in _LOCK_NAMES:
+                with contextlib.suppress(FileNotFoundError):
+                    files.append(OwnershipFile(os.open(self._directory / name, os.O_RDONLY)))
+        return {
+            each - offset
+            for file in files
+            for each in _list_locked_bytes(file.descriptor, offset, offset + HOLDER_NUMBER_COUNT)
+        }
 
 
 def _release_inherited_locks() -> None:

@@ -22,7 +22,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
-from cerise.client.byte_locks import HOLDER_NUMBER_COUNT, ByteLocks, RangeName, list_holders
+from cerise.client.byte_locks import HOLDER_NUMBER_COUNT, ByteLocks, RangeName
 from cerise.client.program_identity import get_default_program_name, get_run_id
 from cerise.config.alliance import Alliance
 from cerise.errors import InputError
@@ -38,7 +38,6 @@ _STOPPED = _REQUESTER.pack(0, 0, 0)
 # In place of a program's number: the client has filtered the revocation out, or has run its
 # callback for a shift that it may not acknowledge.
 _DISCLAIMED = 1
-_RUNS_RANGE = ("runs",)
 # The halves of the ID, and the site key.
 _KEY = struct.Struct("<QQI")
 _ENTRY_SIZE = 20
@@ -139,6 +138,7 @@ class RequestLog:
         self._acknowledges_foreign_shifts = acknowledges_foreign_shifts
         self._client_locks = ByteLocks(self.directory, self._client_number)
         self._run_lock: ByteLocks | None = None
+        self._ended_run_number = 0
         self._has_opened_file = False
         self._cleanup_seconds = 0.0
         self._has_warned = False
@@ -229,7 +229,7 @@ class RequestLog:
 
     def acquire_lock(self, site_key: int) -> bool:
         """Take this client's and this run's missing locks. Return False if that fails."""
-        if self._run_lock is not None and not self._lock_range(self._run_lock, _RUNS_RANGE):
+        if self._run_lock and not self._lock_range(self._run_lock, ("run", self._run_number)):
             return False
         range_name = site_key, self._program_number
         return not self._has_callback or self._lock_range(self._client_locks, range_name)
@@ -260,31 +260,40 @@ class RequestLog:
         entries = [_REQUESTER.unpack(each) for each in requesters]
         disclaimers = {client for program, _, client in entries if program == _DISCLAIMED}
         disclaimers.add(self._client_number)
+        list_holders = self._client_locks.list_holders
         is_own = any(program == self._program_number for program, _, _ in entries)
         for program, run, client in entries:
             if program == _DISCLAIMED:
                 continue
             # Another program may have been restarted, so any of its clients may stop the load.
-            clients = list_holders(self.directory, (site_key, program)) - disclaimers
+            clients = list_holders((site_key, program)) - disclaimers
             if not is_own:
                 if self._acknowledges_foreign_shifts:
                     # After a restart with another command, it has another program number.
-                    clients |= list_holders(self.directory, (site_key, source)) - disclaimers
+                    clients |= list_holders((site_key, source)) - disclaimers
             elif has_replaced or not self._run_number or run == self._run_number:
                 clients &= {client}
             elif (
                 not self._acknowledges_foreign_shifts
                 and client not in disclaimers
-                and list_holders(self.directory, _RUNS_RANGE, run)
+                and self._is_run_alive(run)
             ):
                 # The requester's run is alive, so this one may be another program of its command.
                 return Claim.OPEN_CLIENT
             elif clients:
                 # Any client of the command that receives the revocation may be the restart.
-                clients &= list_holders(self.directory, (site_key, source)) | {client}
+                clients &= list_holders((site_key, source)) | {client}
             if clients:
                 return Claim.OPEN_CLIENT
         return Claim.OWN if is_own else Claim.FOREIGN
+
+    def _is_run_alive(self, number: int) -> bool:
+        """After a restart, the same run is queried for each shift, so its end is remembered."""
+        if number != self._ended_run_number:
+            if self._client_locks.list_holders(("run", number)):
+                return True
+            self._ended_run_number = number
+        return False
 
     def _read_requesters(self, directory_name: str, digest: bytes) -> set[bytes]:
         requesters: set[bytes] = set()
