@@ -392,6 +392,9 @@ A subscription or an acknowledgement belonged to a task, event loop or process t
 - [`python -m app.monitor` freed the running load of `python -m app.loads`](client/package-modules-share-identity.md)
 - [A restarted program did not acknowledge its own shifts](client/ordinary-restart-changes-program.md)
 - [A listener freed the running load of a program that had restarted with other arguments](client/listener-frees-shift-of-changed-command.md)
+- [A listener waited for a client that never received the revocation](client/unsubscribed-client-blocks-listener.md)
+- [A subprocess that set its parent's `authkey` freed the parent's running load](client/shared-authkey-merges-programs.md)
+- [A program freed the shift of a live process with the same command (partly fixed)](client/same-command-frees-live-process.md)
 - [Another user's file in the request log blocked an acknowledgement for good](client/other-user-entry-blocks-acknowledgement.md)
 
 ## The site daemon
