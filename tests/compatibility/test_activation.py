@@ -6,11 +6,12 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from cerise.cluster.backup import create_backup, restore_backup
 from cerise.cluster.membership import activate_version, renew_certificates
 from cerise.cluster.versions import check_nodes_speak
 from cerise.config.alliance import Role, read_manifest
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION
-from cerise.config.layout import ClusterDirectory
+from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.authority import Authority
 from cerise.identity.keys import load_tls_key
@@ -163,6 +164,20 @@ def test_node_starts_once_an_offline_activation_has_reached_the_minimum(tmp_path
         assert f"activate cluster version {MAX_CLUSTER_VERSION}" in output
         alliance = NodeContext(directory).alliance
         assert (alliance.active_version, alliance.revision) == (MIN_CLUSTER_VERSION, 3)
+
+
+def test_backup_of_a_retired_version_starts_with_the_manifest_that_its_error_asks_for(tmp_path):
+    cluster = create_cluster(tmp_path / "grid", active_version=MIN_CLUSTER_VERSION - 1)
+    backup_path, restored = tmp_path / "backup", NodeDirectory(tmp_path / "restored")
+    create_backup(cluster.get_node_directory("north-replica-0"), backup_path)
+    activate_version(ClusterDirectory(cluster.path), is_offline=True)
+    restore_backup(backup_path, restored)
+
+    with pytest.raises(InputError, match=r"from a backup[^.]* `cerise member install"):
+        NodeContext(restored)
+    run_cerise("member", "install", restored.path, "--manifest", cluster.path / "alliance.json")
+
+    assert NodeContext(restored).alliance.active_version == MIN_CLUSTER_VERSION
 
 
 def test_activation_awaits_a_node_that_stalls(tmp_path):

@@ -28,9 +28,10 @@ def check_active_version(active_version: int) -> None:
     check_known_version(active_version)
     if active_version < MIN_CLUSTER_VERSION:
         raise InputError(
-            f"the alliance's active cluster version is {active_version}, and release {__version__} "
-            f"speaks at least {MIN_CLUSTER_VERSION}; activate that version under an earlier "
-            "release, or stop every node, and run `cerise member activate --offline --cluster "
-            "AUTHORITY`; on separate machines, then run `cerise member install DIRECTORY "
-            "--manifest alliance.json` with the authority's manifest"
+            f"this manifest's cluster version is {active_version}, and release {__version__} "
+            f"speaks at least {MIN_CLUSTER_VERSION}. If this directory is from a backup that "
+            "predates an activation, run `cerise member install DIRECTORY --manifest "
+            "alliance.json` with the current manifest. Otherwise activate version "
+            f"{MIN_CLUSTER_VERSION} under an earlier release, or stop every node, run `cerise "
+            "member activate --offline --cluster AUTHORITY`, and install its manifest likewise"
         )
