@@ -223,8 +223,7 @@ class Probe:
     async def _change_limit(self) -> None:
         generator = self._generator
         await self._read_counter()
-        has_caps = self._owner.alliance.active_version >= 6
-        on_excess = generator.choice(("refuse", "curtail", *["cap"] * has_caps))
+        on_excess = generator.choice(("refuse", "curtail", "cap"))
         limit_kw = generator.choice((1, generator.randint(1, 2000), generator.randint(2000, 6000)))
         # Only a lower price can be applied, and only while nothing is booked.
         price = round(10 - len(self._changes) / 10 + generator.uniform(-1, 2), 3)

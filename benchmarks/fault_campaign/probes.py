@@ -105,8 +105,6 @@ async def run_probes(
     cluster_directory: Path, run: ProbeRun, seed: int, is_stopping: Callable[[], bool]
 ) -> None:
     async def run_probe(record: ProbeRecord) -> None:
-        while record.kind == "sink" and load_alliance(cluster_directory).active_version < 6:
-            await asyncio.sleep(1)
         await Probe(cluster_directory, record, seed).run(is_stopping)
 
     generator, start = random.Random(seed), int(time.time())

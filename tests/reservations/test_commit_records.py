@@ -1,11 +1,14 @@
-"""`force_recover` on real log segments whose batches record commit indexes."""
+"""Recoveries from real log segments whose batches record commit indexes."""
 
 import pytest
 
+from cerise.config.alliance import RegionRecovery
+from cerise.config.layout import NodeDirectory
 from cerise.raft.core.messages import Record
 from cerise.raft.storage.force_recovery import force_recover
+from cerise.reservations.node.log_copies import enter_epoch, freeze_copy, verify_copy
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, create_configuration
-from cerise.reservations.state.entry_codec import decode_batch, decode_commit_record, encode_batch
+from cerise.reservations.state.entry_codec import decode_batch, encode_batch
 from cerise.reservations.state.state_machine import StateMachine
 from tests.raft.storage import SynchronousLog, flip_bit
 from tests.reservations.support import NORTH, SOUTH, create_alliance, create_request
@@ -26,8 +29,14 @@ def write_log(path, commit_indexes):
     return log
 
 
+def recover_region_log(directory, epoch):
+    frozen = freeze_copy(directory, "raft")
+    enter_epoch(directory, RegionRecovery(NORTH, epoch, frozen.founder_id))
+    return frozen.copy
+
+
 def recover_log(path, **options):
-    report = force_recover(path, decode_commit_record=decode_commit_record, **options)
+    report = force_recover(path, **options)
     return report.last_index, report.last_time_ms
 
 
@@ -39,25 +48,37 @@ def read_batches(path):
 
 
 @pytest.mark.parametrize(
-    ("commit_indexes", "last_index", "request_count"),
-    [([1, 2, 3, 3], 3, 2), ([1, 1], 1, 0), ([0, 0, 0, 0], 6, 4)],
+    ("commit_indexes", "last_index", "request_count"), [([1, 2, 3, 3], 3, 2), ([1, 1], 1, 0)]
 )
 def test_dry_run_and_repeated_recoveries_end_at_the_same_entry(
     tmp_path, commit_indexes, last_index, request_count
 ):
-    write_log(tmp_path, commit_indexes)
+    directory = NodeDirectory(tmp_path)
+    write_log(directory.raft_directory, commit_indexes)
+
+    for epoch in (1, 2):
+        for copy in (verify_copy(directory, "raft"), recover_region_log(directory, epoch)):
+            assert (copy.log_index, copy.time_ms) == (last_index, 1000 * last_index)
+
+    batches = read_batches(directory.raft_directory)
+    assert sum(bool(batch.requests) for batch in batches) == request_count
+
+
+def test_forced_recovery_keeps_every_entry(tmp_path):
+    write_log(tmp_path, [0, 0, 0, 0])
 
     for is_dry_run in (True, False, True, False):
-        assert recover_log(tmp_path, is_dry_run=is_dry_run) == (last_index, 1000 * last_index)
+        assert recover_log(tmp_path, is_dry_run=is_dry_run) == (6, 6000)
 
-    assert sum(bool(batch.requests) for batch in read_batches(tmp_path)) == request_count
+    assert sum(bool(batch.requests) for batch in read_batches(tmp_path)) == 4
 
 
 def test_log_whose_first_batch_was_dropped_can_be_applied(tmp_path):
-    write_log(tmp_path, [1])
-    recover_log(tmp_path)
+    directory = NodeDirectory(tmp_path)
+    write_log(directory.raft_directory, [1])
+    recover_region_log(directory, 1)
 
-    (batch,) = read_batches(tmp_path)
+    (batch,) = read_batches(directory.raft_directory)
     machine = StateMachine(NORTH)
     machine.apply_batch(batch, 1000)
 

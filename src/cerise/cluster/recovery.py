@@ -117,10 +117,7 @@ def recover_group(
             asyncio.run(_check_peers_are_stopped(context, peers))
             asyncio.run(install_latest_manifest(context))
         report = force_recover(
-            directory.raft_directory,
-            is_dry_run=not is_confirmed,
-            discard_log=discard_log,
-            requires_log=False,
+            directory.raft_directory, is_dry_run=not is_confirmed, discard_log=discard_log
         )
     return report, [peer.name for peer in peers]
 

@@ -16,13 +16,8 @@ from cerise.raft.core.log import HardState, LogWrite, RaftLog
 from cerise.raft.core.messages import MAX_ENTRY_BYTES, DiskState, Record
 from cerise.raft.storage.clock_offset import CLOCK_OFFSET_NAME
 from cerise.raft.storage.directory import MemberDirectory
-from cerise.raft.storage.inspection import (
-    CorruptFileError,
-    StorageReport,
-    check_log_exists,
-    read_storage,
-)
-from cerise.raft.storage.segments import append_hard_state, append_write, replay_segments
+from cerise.raft.storage.inspection import CorruptFileError, StorageReport, inspect_storage
+from cerise.raft.storage.segments import append_hard_state, replay_segments
 
 # 2025-01-01T00:00:00Z. Epochs counted in seconds from here fit 31 bits until 2093.
 _EPOCH_ORIGIN_SECONDS = 1_735_689_600
@@ -78,19 +73,13 @@ def create_forced_write(
 
 
 def force_recover(
-    path: Path,
-    *,
-    is_dry_run: bool = False,
-    discard_log: bool = False,
-    requires_log: bool = True,
-    decode_commit_record: CommitRecordDecoder | None = None,
+    path: Path, *, is_dry_run: bool = False, discard_log: bool = False
 ) -> StorageReport:
     """Declare the stopped member's directory `path` authoritative, and return what it holds.
 
     Whatever the group acknowledged after `last_index` is lost. Every other slot must then start
     with an empty directory; the group elects a leader once all of them run. With `discard_log`
-    the log and the snapshot are set aside, and the new epoch starts empty. With
-    `decode_commit_record` the log, and the report, end at the last entry known to be committed.
+    the log and the snapshot are set aside, and the new epoch starts empty.
     """
     directory, replacement = MemberDirectory(path), MemberDirectory(path / "replacement")
     # An interrupted call may have set aside any part of the log and the snapshot.
@@ -98,15 +87,11 @@ def force_recover(
         frames for _, frames in replay_segments(replacement.log_directory)
     )
     surviving_directory = replacement if is_resumed else directory
-    if requires_log:
-        check_log_exists(surviving_directory)
     directory.acquire()
     try:
         try:
-            report, hard_state, log = read_storage(
-                surviving_directory.path,
-                verify_contents=not discard_log,
-                max_cached_bytes=MAX_CACHED_BYTES,
+            report, hard_state = inspect_storage(
+                surviving_directory.path, verify_contents=not discard_log
             )
         except CorruptFileError as error:
             # Dropping the page could revive an older state of a shift, whose power is already free.
@@ -120,14 +105,6 @@ def force_recover(
                 "the damaged part aside"
             ) from error
         hard_state = create_forced_state(hard_state, time.time())
-        write = create_forced_write(hard_state, log, None if discard_log else decode_commit_record)
-        if write.records:
-            report = replace(
-                report,
-                last_term=write.previous_term,
-                last_index=write.previous_index,
-                last_time_ms=write.records[0].time_ms,
-            )
         if is_dry_run:
             return report
         if discard_log:
@@ -148,7 +125,7 @@ def force_recover(
             sync_directory(path)
             shutil.rmtree(replacement.path)
         else:
-            append_write(directory.log_directory, write)
+            append_hard_state(directory.log_directory, hard_state)
         return replace(report, epoch=hard_state.epoch)
     finally:
         directory.release()
