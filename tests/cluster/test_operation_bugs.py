@@ -71,6 +71,16 @@ def test_status_has_an_action_while_the_disk_is_nearly_full(tmp_path):
     assert "disk" in (status.get("action") or "")
 
 
+def test_full_disk_of_a_recovered_region_names_the_old_logs(tmp_path):
+    context = NodeContext(create_cluster(tmp_path).get_node_directory(REPLICA))
+    context.has_free_disk = False
+    assert b"raft-before" not in encode_status(context)
+
+    context.alliance = replace(context.alliance, recoveries=(RegionRecovery(0, 1),))
+
+    assert "move any data/raft-before-*" in json.loads(encode_status(context))["action"]
+
+
 async def count_founder_restarts(path, has_adopted_epoch):
     """Return how often the founder of an empty log restarts when it gets the revision."""
     directory = create_cluster(path).get_node_directory(REPLICA)

@@ -8,6 +8,7 @@ import pytest
 from cerise.config.layout import NodeDirectory
 from cerise.raft.member import download, snapshot_manager
 from cerise.raft.storage.directory import MemberDirectory
+from cerise.raft.storage.snapshots import CORRUPTION_SUFFIX, READ_ERROR_SUFFIX
 from cerise.reservations.node.log_copies import set_log_aside
 from tests.raft.ledger import Ledger
 from tests.raft.scenario import Scenario
@@ -112,6 +113,28 @@ def test_follower_deletes_a_quarantined_store_to_rejoin():
     follower.start()
 
     assert follower.disk.quarantined_bytes > STORE_BYTES
+    scenario.check_progress()
+
+
+@pytest.mark.parametrize("suffix", [CORRUPTION_SUFFIX, READ_ERROR_SUFFIX])
+@pytest.mark.parametrize("has_leader_store", [False, True])
+def test_follower_deletes_a_corrupt_file_that_it_has_set_aside(suffix, has_leader_store):
+    scenario = create_scenario()
+    leader, follower, _ = scenario.list_nodes_leader_first()
+    if has_leader_store:
+        outdate_members(scenario, [follower], 3 * STORE_BYTES)
+        scenario.network.heal()
+        scenario.run_for(5.0)
+        scenario.start_load()
+    follower.crash()
+    name = f"store-{(leader if has_leader_store else follower).slot}"
+    follower.files[name + suffix] = b"\1" + follower.files.pop(name)[1:]
+    limit_disk(follower, 1.6 * STORE_BYTES)
+
+    follower.start()
+
+    scenario.run_until(lambda: follower.raft.has_complete_state)
+    assert name + suffix not in follower.files
     scenario.check_progress()
 
 

@@ -20,5 +20,14 @@ for 120 s, which a member without a file needed. The simulated test showed that,
 
 **Cost.** The region has one copy of its history fewer during the download, as after a wipe.
 
-**Open.** A recovery keeps the old log in `raft-before-*`, which may have the only copy of what it gave up, so only an administrator deletes that. Reusing its files was considered, but a rolled-back disk can
-have another history in the same epoch.
+**The first fix was incomplete.** A replica renames a corrupt sealed file before it stops. The deletion counted that file's size, but used its old name, so the file stayed and the download still failed.
+A developer (a model) found that by reading. The renamed file is now deleted under the same conditions, also if the leader's snapshot has a file of its name.
+
+**Open.** A recovery keeps the old log in `raft-before-*`, which only an administrator deletes. The `action` of a replica with a full disk now names it. These options were only considered.
+
+| Option | Why not |
+| --- | --- |
+| Delete it under the conditions above | They never hold: only the founder has a snapshot, and the group commits nothing until a second replica has downloaded it |
+| Delete its snapshot if that ends before the founder's copy | Its later entries may be confirmed. Until the rebuild has ended, nothing shows that another region still has them, and without the snapshot no recovery can use them. After a rollback, equal indexes prove nothing either |
+| Keep its sealed files as the new log's | A rolled-back disk can have another history in the same epoch, and replicas would then give different answers |
+| Let the founder rebuild alone, like a promoted standby, and delete afterwards | It is safe, but changes every recovery's elections |

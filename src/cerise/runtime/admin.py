@@ -7,7 +7,9 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from cerise import __version__
+from cerise.config.alliance import Role
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION
+from cerise.config.layout import REPLACED_LOG_PREFIX
 from cerise.config.recovery_command import complete_commands
 from cerise.errors import UnavailableError
 from cerise.runtime.context import NodeContext
@@ -52,9 +54,15 @@ def _join_actions(context: NodeContext, role_action: object) -> str:
             f"{context.alliance.active_version}; upgrade them to release {__version__}"
         )
     if not context.has_free_disk:
+        node = context.node
+        is_recovered = node.role is Role.REPLICA and context.alliance.list_recoveries(
+            node.region_index
+        )
         actions.append(
             "the disk of the data directory is out of inodes or below "
             f"min_free_disk_mib={context.settings.min_free_disk_mib}; free space on it"
+            + f", and move any data/{REPLACED_LOG_PREFIX}* to another disk"
+            * bool(is_recovered)
         )
     if context.has_outdated_address:
         actions.append("the manifest gives this node another address; restart it")
