@@ -15,10 +15,13 @@ from cerise.cluster.publishing import publish_directory
 from cerise.config.alliance import read_manifest
 from cerise.config.layout import ClusterDirectory
 from cerise.errors import UnavailableError
+from cerise.protocol.codes import Status
 from cerise.protocol.control import LineReport
 from cerise.protocol.shifts import create_shift_id
 from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift
-from tests.reservations.support import create_alliance
+from tests.reservations.scripted import ScriptedGrid
+from tests.reservations.support import CHAIN, create_alliance
+from tests.reservations.test_line_replication import add_regions
 from tests.support.clusters import (
     format_topology,
     issue_test_token,
@@ -27,6 +30,7 @@ from tests.support.clusters import (
     wait_until,
 )
 from tests.support.event_loop import run_in_loop
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 # Nodes with these hosts get their keys only when they join.
 EAST_HOSTS = """replica_hosts = ["127.0.0.31", "127.0.0.32", "127.0.0.33"]
@@ -34,6 +38,7 @@ gateway_hosts = ["127.0.0.31"]"""
 TOPOLOGY = format_topology([*TWO_REGIONS, "east"]).replace(
     'name = "east"', f'name = "east"\n{EAST_HOSTS}'
 )
+ACKNOWLEDGEMENT = "line acknowledge --site 0 --reason test"
 # Each command, the key of its list, and that list's length.
 LISTINGS = [
     ("shift export --summary", "rows", 1),
@@ -44,7 +49,7 @@ LISTINGS = [
     ("line list", "lines", 3),
     ("sink list", "sinks", 0),
     ("events", "events", 1),
-    ("line acknowledge --site 0 --reason test", "unavailable_regions", 0),
+    (ACKNOWLEDGEMENT, "unavailable_regions", 0),
 ]
 
 
@@ -100,15 +105,24 @@ def test_calls_to_all_regions_omit_a_region_that_has_joined_only_until_its_start
             command_line = [sys.executable, "-m", "cerise", *arguments]
             return subprocess.run(command_line, capture_output=True).returncode
 
+        def resolve_unknown_shift(method):
+            with Client(grid.alliance, issue_test_token(grid), timeout_seconds=1) as client:
+                return method(client, create_shift_id())
+
         # A running region can time out too.
         wait_until(lambda: run_command("shift export --summary") == 0)
         wait_until(lambda: run_command("shift list") == 0)
+        wait_until(lambda: run_command(ACKNOWLEDGEMENT) == 0)
+        wait_until(lambda: resolve_unknown_shift(Client.get_shift).reason == "not_found")
+        assert resolve_unknown_shift(Client.cancel_shift).status == "rejected"
 
         grid.start()
         with create_client(grid.path) as client:
             wait_until(lambda: request_shift(client, "east", "south").status == "accepted")
         grid.kill_node("east-gateway-0")
         assert run_command("shift export --summary") == run_command("shift list") == 4
+        assert run_command(ACKNOWLEDGEMENT) == 4
+        assert resolve_unknown_shift(Client.get_shift).reason != "not_found"
 
 
 @pytest.mark.parametrize(
@@ -135,3 +149,30 @@ async def test_last_of_four_regions_is_unstarted_only_if_no_shift_can_be_hidden(
     alliance = create_alliance(lines=((0, 1), (1, 2), (2, 3)))
 
     assert await have_never_started(alliance, [3], read_report) == expected
+
+
+def test_two_added_neighbors_can_have_a_shift_of_which_no_other_region_has_heard():
+    """So their silence does not show that they have never started."""
+    grid = ScriptedGrid(lines=CHAIN[:1])
+    old_regions, (south, east) = grid.regions[:], add_regions(grid, 4)
+
+    south.submit(request := grid.create_request(east.index, 1000))
+    grid.exchange_messages(excluded=old_regions)
+
+    assert south.get_status(request) == Status.ACCEPTED
+    for region in old_regions:
+        assert all(region.machine.streams.get_positions(x.index)[2] == 0 for x in (south, east))
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="they could run behind a partition")
+@run_in_loop
+async def test_two_neighbors_that_have_never_started_are_omitted():
+    async def read_report(index):
+        return LineReport(0, 0, [], heard_region_indexes=[1 - index])
+
+    alliance = create_alliance(lines=((0, 1), (1, 2), (2, 3)))
+
+    are_omitted = await have_never_started(alliance, [2, 3], read_report)
+
+    with check_required_behavior():
+        assert are_omitted

@@ -382,10 +382,13 @@ async def _preview_regions(
         alliance = client.alliance
         indexes = alliance.list_joined_regions()
         previews = (_preview_acknowledgement(client, index, change) for index in indexes)
-        outcomes = await asyncio.gather(*previews, return_exceptions=True)
+        results = await asyncio.gather(*previews, return_exceptions=True)
+        outcomes = dict(zip(indexes, results, strict=True))
+        silent_indexes = [x for x in indexes if isinstance(outcomes[x], UnavailableError)]
+        if silent_indexes and await client.have_never_started(silent_indexes):
+            outcomes = {x: outcomes[x] for x in indexes if x not in silent_indexes}
         if client.alliance.has_same_regions(alliance):
-            names = [alliance.topology.regions[index].name for index in indexes]
-            return dict(zip(names, outcomes, strict=True))
+            return {alliance.topology.regions[x].name: each for x, each in outcomes.items()}
 
 
 async def _acknowledge_routes(

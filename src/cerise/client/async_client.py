@@ -340,7 +340,7 @@ class AsyncClient:
 
     async def get_shift(self, shift_id: str, source: str | None = None) -> Shift:
         """Return the shift's current state. Without `source`, every region is asked."""
-        return await self._resolve_reference(Kind.LOOKUP, shift_id, source)
+        return await self._resolve_reference(Kind.LOOKUP, shift_id, source, omits_unstarted=True)
 
     async def cancel_shift(self, shift_id: str, source: str | None = None) -> Shift:
         """Cancel the shift, even if its request has not arrived yet, and return its state."""
@@ -801,11 +801,14 @@ class AsyncClient:
 
     @_repeat_for_new_names
     @_repeat_for_new_regions
-    async def _resolve_reference(self, kind: Kind, shift_id: str, source: str | None) -> Shift:
+    async def _resolve_reference(
+        self, kind: Kind, shift_id: str, source: str | None, *, omits_unstarted: bool = False
+    ) -> Shift:
         request = encode_reference(kind, shift_id, self._get_time_seconds())
         if source is None and kind is Kind.CANCEL:
             # A cancellation leaves a tombstone in every region that does not have the shift.
-            shift = await self.get_shift(shift_id)
+            # One that has yet to start would get none, and could still accept the request.
+            shift = await self._resolve_reference(Kind.LOOKUP, shift_id, None)
             if shift.power_kw is not None:
                 source = shift.source
             elif _rank_lookup_result(shift) <= 1 and shift.reason != "overloaded":
@@ -816,14 +819,16 @@ class AsyncClient:
         call_number = self._revocations.endings.start_call()
         shifts: list[Shift] = []
         try:
-            shifts.append(await self._find_shift(request, source))
+            shifts.append(await self._find_shift(request, source, omits_unstarted))
             await self._learn_sink_name(shifts[0])
         finally:
             keeps_response = kind in _RELEASE_KINDS
             self._revocations.endings.finish_call(call_number, shifts, keeps_response)
         return self._apply_sink_name(shifts[0])
 
-    async def _find_shift(self, request: RequestFields, source: str | None) -> Shift:
+    async def _find_shift(
+        self, request: RequestFields, source: str | None, omits_unstarted: bool
+    ) -> Shift:
         """Return the response of `source`, or else the most significant one of all regions."""
         if source is not None:
             (shift,) = await self._resolve_requests(
@@ -843,6 +848,8 @@ class AsyncClient:
                 results.append(shift)
         finally:
             await cancel_tasks(tasks)
+        if omits_unstarted:
+            results = await self._omit_unstarted_regions(results)
         shift = min(results, key=_rank_lookup_result)
         if _rank_lookup_result(shift) == 2 and any(each.reason == "not_found" for each in results):
             # It holds only for this source.
@@ -859,6 +866,15 @@ class AsyncClient:
             # The other regions have recorded the cancellation.
             return Shift(shift.id, "unknown", detail=detail)
         return msgspec.structs.replace(shift, source=None, detail=detail)
+
+    async def _omit_unstarted_regions(self, results: list[Shift]) -> list[Shift]:
+        """Return the `results` of a lookup, without the failures if no such region has started."""
+        failed = [each for each in results if _rank_lookup_result(each) <= 1]
+        if 0 < len(failed) < len(results) and all(each.reason != "overloaded" for each in failed):
+            indexes = [self._tracker.codec.get_region_index(each.source or "") for each in failed]
+            if await self.have_never_started(indexes):
+                return [each for each in results if each not in failed]
+        return results
 
     async def _call_regions(
         self,

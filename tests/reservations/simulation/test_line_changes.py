@@ -3,6 +3,7 @@
 import asyncio
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -234,6 +235,7 @@ def acknowledge_routes(grid, site_index, silent_source=None):
         return describe_result(topology, call, result)
 
     client = SimpleNamespace(alliance=grid.alliance, change_line=change_line, timeout_seconds=3)
+    client.have_never_started = mock.AsyncMock(return_value=False)
     return asyncio.run(_acknowledge_routes(client, SiteAcknowledgement(site_index=site_index)))
 
 
