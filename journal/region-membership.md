@@ -29,9 +29,10 @@ Only the chosen ones were built.
 | | Also omit it from cold starts and rebuilds | The manifest on an old disk may predate the join, and a rebuild's peers are replicated state. Both name their command instead |
 
 ## What remains
-- A region that has joined but never started costs each listing its timeout, and a lookup without a source and `line acknowledge` take it for one that is down. So do listings, for two such regions with a line between them.
-- If every region is led by its standby, no gateway has a lease. Each standby's `action` asks for its replicas.
-- A line change needs half of all listed peers. With two regions that run and two that have not joined, it stays `pending`.
+- A region that has joined but never started costs each listing and each failed lookup its timeout. A cancellation without a source of an unknown ID is rejected, since that region would get no tombstone.
+- [Two such regions with a line between them](bugs/exports/unstarted-regions-block-commands.md#open) count as down.
+
+Later changes let [standbys renew leases together](bugs/identity/all-regions-promoted.md), and [line changes omit regions that have never started](bugs/limits/unstarted-regions-keep-changes-pending.md).
 
 ## Checks
 `tests/cluster/test_membership_states.py` runs the streams, both leases, a revocation and a recovery's plan with only a quorum of each region, in six states.
@@ -44,4 +45,4 @@ It ran only the commands that a status or a message named.
 | Promoted, and plain, learning, grown or moving; learning and moving; both grown | `region recover` for the wiped disks |
 | Grown or moving, and promoted; both promoted, beside a third region | `region recover` for the restarted standby |
 | Promoted and plain, beside a region that had not joined | `node resume` for the restart. `region recover` for the wiped disks, which asked for the join |
-| Both promoted, without a third region | A new command could prove no gateway's key until the lost replicas were started, as its error advised |
+| Both promoted, without a third region | A new command could prove no gateway's key until the lost replicas were started, as its error advised. That is [fixed](bugs/identity/all-regions-promoted.md) |

@@ -6,6 +6,7 @@ import shutil
 from click.testing import CliRunner
 
 from cerise.cli.token import command as token_command
+from cerise.client import Client
 from cerise.cluster import revoking
 from cerise.cluster.fetching import fetch_updates
 from cerise.cluster.membership import apply_topology
@@ -141,3 +142,25 @@ def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path, monkeypatch):
         publish_directory(cluster.path)
         cluster.start_node("north-gateway-1")
         assert client.get_shift(shifts[0].id, "north") == shifts[0]
+
+
+def test_standbys_serve_after_the_loss_of_every_region(tmp_path, monkeypatch):
+    monkeypatch.setattr(revoking, "LEASE_SECONDS", 0)
+    topology = TOPOLOGY.replace('name = "south"', 'name = "south"\nstandby_region = "north"')
+    with run_cluster(tmp_path / "grid", topology) as cluster:
+        with create_client(cluster.path) as client:
+            shift = book_shift(client)
+        old_alliance = cluster.alliance
+        for region in TWO_REGIONS:
+            cluster.kill_node(*(name.replace("north", region) for name in NORTH_NODES))
+            assert recover_region(
+                cluster.path, "--from", f"{region}-replica-standby", region=region
+            )
+        # It loses the lease that south's replicas gave it.
+        cluster.restart_node(STANDBY_GATEWAY)
+
+        assert "400 MW" in run_line_command(cluster, "show", "north-south")
+        with Client(old_alliance, issue_test_token(cluster), timeout_seconds=30) as client:
+            assert client.get_shift(shift.id, "north") == shift
+            book_shift(client)
+        assert revoke_token(cluster).exception is None

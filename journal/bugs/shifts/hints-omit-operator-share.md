@@ -17,4 +17,6 @@ Case `capacity_wrong_under_schedule`, found on real processes by an independent 
 | Room for all rows | 33 rows of 579 runs are 114 kB for each counter, ten times a second, and entries with flexible requests carry them |
 | Lower bounds alone | The case's steps differ by 27%, which would be the error |
 | One relative tolerance for all values | The allowances of operators near their share, which decide most, would no longer be exact |
+| A table of each site's peak usage, for gateways | At 4 bits for each of 9,000 sites it takes 375 of the 512 ranges, which choose routes. A smaller one confuses sites, and any ignores when a site holds its peak |
+| A gateway asks each line's owner for one site's usage | Exact, but a new call between regions, and work for the leaders that grows with the callers |
 | A tolerance of everything above the ceiling | One large booking would lower its operator's figure for all 48 hours |
