@@ -86,6 +86,7 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [Unacknowledged replacements kept a curtailment from revoking anything](limits/replaced-shifts-block-curtailment.md)
 - [A series for one line or area limited the whole border](limits/series-of-one-line-limits-border.md)
 - [A new interface or site share stopped its region](limits/new-interface-stops-region.md)
+- [Regions that had never started kept every line change `pending`](limits/unstarted-regions-keep-changes-pending.md)
 - [A new import interface counted a replacement twice](limits/new-interface-counts-replacement-twice.md)
 - [Attesting a line that region 0 did not know freed that region's import interface](limits/unknown-line-attestation-frees-interface.md)
 - [Curtailing a line to a silent region deposed its owner's leaders](limits/unprotected-revocations-depose-leaders.md)
@@ -146,6 +147,7 @@ A transit region served a period whose terminations it had not received, or a cu
 - [A sink's owner read the power of a replacement in a competitor's sink](exports/sink-owner-reads-replacement.md)
 - [With quarter-hour prices, `sink export` never completed](exports/sink-export-fails-with-prices.md)
 - [A region that had not joined made every export and listing fail](exports/unjoined-region-blocks-settlement.md)
+- [A region that had never started made `line acknowledge` and lookups fail](exports/unstarted-regions-block-commands.md)
 
 ## Recovering a region
 
@@ -720,6 +722,7 @@ A node or command trusted its own stored copy before it had heard from the other
 - [`token inspect` accepted a fleet's token for a revoked site](identity/inspect-accepts-revoked-fleet-site.md)
 - [With many revoked tokens, each `token revoke` stalled all regions](identity/long-revocation-list-stalls-regions.md)
 - [With two regions, one led by its standby, a restart of the other stopped both](identity/promoted-peer-grants-no-lease.md)
+- [If standbys led every region, no gateway served](identity/all-regions-promoted.md)
 - [At a promoted standby, a revoked token was reported as `no_gateway`](client/standby-hides-revoked-token.md)
 
 ## Backups, membership and upgrades
@@ -728,6 +731,7 @@ A command listed files or nodes by a fixed rule that a later feature outdated, o
 
 - [Misleading messages, exit codes and sentences that a newcomer met](operations/newcomer-messages.md)
 - [`member activate` gave up on a busy node](operations/activation-gives-up-on-busy-node.md)
+- [A node from a backup of cluster version 5 advised an outage](operations/old-backup-misleading-error.md)
 - [A backup included old key shares](operations/backup-includes-old-key-shares.md)
 - [A backup omitted the model checkpoints](operations/backup-omits-checkpoints.md)
 - [An operator's backup omitted the latest model](operations/backup-omits-latest-model.md)
