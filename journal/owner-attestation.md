@@ -70,6 +70,5 @@ gains nothing where the rows, not the calls, take the time.
 
 **When an attestation stays pending.** An attestation stays `pending` while the source of one of the site's shifts on the line is cut off, since it may have revoked that shift.
 It also waits while only the line's own region has a revocation, which a recovery would lose.
-It covers the shifts that were revoked before its first call. If a late revocation is too close to that call to tell, within the
-60 s by which two regions' clocks can differ, it stays `pending` and lists the shift. Then run the command again, or use a new `change_id`.
-After a recovery of the line's region, [no difference of the two times suffices](bugs/recovery/rebuilt-attestation-frees-later-revocation.md).
+It covers the shifts that were revoked before its first call. If another source's revocation arrives later, and is dated at most 60 s after that call, it stays `pending` and lists the shift,
+because [no difference of two regions' times proves an order](bugs/recovery/attestation-trusts-source-time.md). Then run the command again, or use a new `change_id`.

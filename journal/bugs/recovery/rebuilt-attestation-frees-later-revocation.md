@@ -10,4 +10,5 @@ Case `rebuilt_attestation_frees_later_revocation`, found by an independent teste
 - **Only considered.** Dating a lowered attestation to 0 misses the rebuild after the recorded time. Deleting the comparison would also hold lines after a plain partition.
 - **Cost.** If an attestation had not yet freed another source's shift when its region was recovered, a repetition stays `pending` and lists that shift. The owner uses a new `change_id`.
 - **Limit, by reading.** A lead is measured only while the source is reachable. So a region that got over 60 s ahead behind a partition still compares the times for a repetition in about the first half second after it, or if the source's clock catches up in between.
+  Both proved real, so [the comparison was deleted](attestation-trusts-source-time.md), which replaces this fix.
 - **Test.** `test_restored_attestation_covers_no_later_revocation_of_another_source` and `test_repetition_in_a_region_that_is_ahead_covers_no_later_revocation` in `tests/reservations/test_attestation.py`

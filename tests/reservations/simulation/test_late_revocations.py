@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.protocol.control import AttestStopped, SetLimit
-from tests.reservations.simulation.clock_scenario import set_clocks
+from tests.reservations.simulation.clock_scenario import confirm_time, set_clocks
 from tests.reservations.simulation.nodes import withhold_messages
 from tests.reservations.simulation.test_line_changes import (
     call_leader,
@@ -63,11 +63,9 @@ def test_attestation_covers_an_earlier_revocation_of_a_cut_off_source(gap_second
     change = create_attestation(shift.site_key)
     call_leader(grid, change)
 
-    if gap_seconds < 60:
-        # The two regions' clocks cannot order the revocation and the call.
-        check_final_hold(grid, change, 300_000, uncovered_count=1)
-        change = replace(change, change_id="second")
-    check_final_hold(grid, change, 0)
+    # The two regions' clocks cannot order the revocation and the call.
+    check_final_hold(grid, change, 300_000, uncovered_count=1)
+    check_final_hold(grid, replace(change, change_id="second"), 0)
 
 
 def test_attestation_covers_no_later_revocation_of_a_source_whose_clock_is_behind():
@@ -82,6 +80,53 @@ def test_attestation_covers_no_later_revocation_of_a_source_whose_clock_is_behin
     revoke_in_source(grid)
 
     check_final_hold(grid, change, 300_000)
+
+
+def repeat_after_partition(grid, change):
+    """Heal the network, and repeat `change` for two seconds."""
+    grid.simulation.network.heal()
+    for _ in range(20):
+        result = call_leader(grid, change)
+        grid.simulation.run_for(0.1)
+    return result
+
+
+def test_region_that_got_ahead_behind_a_partition_frees_no_later_revocation():
+    grid, shift = create_booked_grid()
+    isolate_region(grid, CENTRAL)
+    set_clocks(grid.groups[CENTRAL].nodes, 120_000)
+    grid.simulation.run_for(1.2)
+    assert confirm_time(grid, CENTRAL, 120_000)
+    grid.simulation.run_for(0.6)
+    change = create_attestation(shift.site_key)
+    assert call_leader(grid, change).status == "pending"
+    revoke_in_source(grid)
+
+    result = repeat_after_partition(grid, change)
+
+    assert get_line_status(grid).intervals[2].held_kw == 300_000
+    assert (result.status, len(result.victims)) == ("pending", 1)
+
+
+def test_source_that_catches_up_after_a_pause_has_no_later_revocation_freed():
+    """All wall clocks are right. Only north's log time has missed an unreported pause."""
+    grid, shift = create_booked_grid()
+    isolate_region(grid, NORTH)
+    set_clocks(grid.simulation.nodes, 120_000)
+    grid.simulation.run_for(1.2)
+    assert all(confirm_time(grid, region, 120_000) for region in (CENTRAL, SOUTH))
+    grid.simulation.run_for(0.6)
+    change = create_attestation(shift.site_key)
+    assert call_leader(grid, change).status == "pending"
+    revoke_in_source(grid)
+    grid.simulation.network.heal()
+    grid.simulation.run_for(3)
+    assert grid.get_machine(NORTH).get_register("log_time_ms") > grid.get_time_ms() + 110_000
+
+    result = repeat_after_partition(grid, change)
+
+    assert get_line_status(grid).intervals[2].held_kw == 300_000
+    assert (result.status, len(result.victims)) == ("pending", 1)
 
 
 @pytest.mark.parametrize("gap_seconds", [1, 61])

@@ -10,13 +10,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.config.version_rules import applies_version_7_rules
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Reason
 from cerise.protocol.control import AttestStopped
 from cerise.protocol.records import Records
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.reservations.records import join_rows
-from cerise.reservations.recovery.time_leads import LEAD_TOLERANCE_MS, MAX_LEAD_MS
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY
 from cerise.reservations.table.scanning import Selection
@@ -39,23 +37,8 @@ def _get_termination_times_ms(rows: Records) -> NDArray[np.int64]:
     return np.asarray(rows["ended_timestamp"] >> TIMESTAMP_COUNTER_BITS, np.int64)
 
 
-def compute_comparison_floors(machine: StateMachine) -> NDArray[np.int64]:
-    """Return, by source, the own timestamp up to which that source's times are not comparable.
-
-    A lost log's time may have been ahead by any amount, and so may one whose lead is at its limit.
-    """
-    leads_ms = machine.register_array["sent_leads_ms"][0]
-    if not applies_version_7_rules(machine.entry_version):
-        return np.zeros(len(leads_ms), np.int64)
-    is_unknown = leads_ms >= MAX_LEAD_MS - LEAD_TOLERANCE_MS
-    is_unknown |= machine.get_register("rebuilding_mask") != 0
-    # No restored declaration is dated after the end of the latest rebuild.
-    rebuilt_timestamp = int(machine.register_array["losses"][0, 0, 2])
-    return np.where(is_unknown, np.iinfo(np.int64).max, rebuilt_timestamp)
-
-
 def order_revocations(
-    rows: Records, region: int, timestamp: Any, comparison_floors: NDArray[np.int64]
+    rows: Records, region: int, timestamp: Any
 ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     """Return which revoked `rows` ended before the `region`'s `timestamp`, and which may have.
 
@@ -68,8 +51,8 @@ def order_revocations(
     move_times_to_timestamps(copies)
     age_ms = time_ms - _get_termination_times_ms(copies)
     is_own, is_curtailed = rows["source"] == region, rows["reason"] == Reason.CURTAILED
-    is_comparable = is_own | (timestamp > comparison_floors[rows["source"]])
-    is_earlier |= is_curtailed & is_comparable & (age_ms >= np.where(is_own, 0, _MAX_OFFSET_MS))
+    # Another source's time proves no order, since either region's may have been off by any amount.
+    is_earlier |= is_own & is_curtailed & (age_ms >= 0)
     # A replacement is dated to its hold, and another region's recovery can accept it much later.
     is_earlier |= is_own & (rows["reason"] == Reason.REPLACED) & (age_ms >= _MAX_OFFSET_MS)
     return is_earlier, ~is_earlier & (age_ms >= np.where(is_own, 0, -_MAX_OFFSET_MS))
@@ -101,7 +84,6 @@ class AttestationRerun:
         machine, direction = self._machine, self._directions[0]
         records = list(machine.lines.settings.trail.get_listing("attestations", direction).values())
         view = machine.store.create_open_view(select_open_shifts(machine, direction))
-        floors = compute_comparison_floors(machine)
 
         def find_attested_shifts() -> Records:
             # The timestamp of the latest attestation for each (operator, site or None).
@@ -112,7 +94,7 @@ class AttestationRerun:
             }
             parts, next_key = [], None
             for page, next_key in islice(view.iterate_ranges(self._next_key), STEP_PAGE_COUNT):  # noqa: B007
-                parts.append(_select_attested_shifts(page, machine.region, timestamps, floors))
+                parts.append(_select_attested_shifts(page, machine.region, timestamps))
             self._next_key = next_key or MIN_KEY
             if next_key is None:
                 del self._directions[0]
@@ -122,10 +104,7 @@ class AttestationRerun:
 
 
 def _select_attested_shifts(
-    page: Records,
-    region: int,
-    timestamps: dict[tuple[int, int | None], int],
-    comparison_floors: NDArray[np.int64],
+    page: Records, region: int, timestamps: dict[tuple[int, int | None], int]
 ) -> Records:
     def find_timestamp(site_key: int) -> int:
         operator_index, site_index = divmod(site_key, 1 << SITE_INDEX_BITS)
@@ -135,5 +114,4 @@ def _select_attested_shifts(
     rows = page.compress(page["flags"] & tested_flags == Flag.UNACKNOWLEDGED.value)
     site_keys, indexes = np.unique(rows["site_key"], return_inverse=True)
     site_timestamps = np.array(list(map(find_timestamp, site_keys.tolist())), int)
-    is_earlier, _ = order_revocations(rows, region, site_timestamps[indexes], comparison_floors)
-    return rows.compress(is_earlier)
+    return rows.compress(order_revocations(rows, region, site_timestamps[indexes])[0])

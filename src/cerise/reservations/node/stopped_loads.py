@@ -20,7 +20,6 @@ from cerise.protocol.records import Records
 from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.leader.declarations import (
     STEP_PAGE_COUNT,
-    compute_comparison_floors,
     order_revocations,
     select_open_shifts,
 )
@@ -308,7 +307,6 @@ def _create_search(
     record = machine.lines.records.get(change.change_id)
     # A repetition does not speak for later revocations, unless their curtailment came before.
     last_timestamp = record.timestamp if record else machine.get_register("timestamp")
-    floors = compute_comparison_floors(machine)
     selection, region = select_open_shifts(machine, change.direction), machine.region
     tested_flags, outcomes = Flag.UNACKNOWLEDGED, np.empty(0, OUTCOME_DTYPE)
     if isinstance(change, control.AcknowledgeSite):
@@ -338,7 +336,7 @@ def _create_search(
         )
         for page, next_key in islice(view.iterate_ranges(next_key), STEP_PAGE_COUNT):  # noqa: B007, B020
             rows = page.compress(page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value)
-            is_earlier, may_be_earlier = order_revocations(rows, region, last_timestamp, floors)
+            is_earlier, may_be_earlier = order_revocations(rows, region, last_timestamp)
             if len(uncovered_rows) < LISTED_SHIFT_COUNT:
                 uncovered_rows = join_rows([uncovered_rows, rows.compress(may_be_earlier)])
             rows = rows.compress(is_earlier)
