@@ -170,6 +170,7 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [A rebuild pushed the revocation of a cancelled shift](recovery/rebuild-revokes-cancelled-shift.md)
 - [A rebuild settles a replaced shift for too long](recovery/rebuild-settles-replaced-shift-late.md) (superseded)
 - [A rebuilt region's attestation freed a later revocation](recovery/rebuilt-attestation-frees-later-revocation.md)
+- [A repeated attestation trusted two regions' times, and freed a later revocation](recovery/attestation-trusts-source-time.md)
 - [`region recover` failed if a replica started meanwhile](recovery/recover-fails-beside-starting-replica.md)
 - [A recovered region briefly listed its old revocations as complete](recovery/recovered-region-lists-old-revocations.md)
 - [Cancellations erased a recovered total](recovery/recovered-total-drops-after-cancellation.md)
