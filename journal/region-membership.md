@@ -31,8 +31,9 @@ Only the chosen ones were built.
 ## What remains
 - A region that has joined but never started costs each listing and each failed lookup its timeout. A cancellation without a source of an unknown ID is rejected, since that region would get no tombstone.
 - [Two such regions with a line between them](bugs/exports/unstarted-regions-block-commands.md#open) count as down.
+- [If every region is led by its standby](bugs/identity/all-regions-promoted.md), no gateway has a lease. Each standby's `action` names the command that starts its replicas.
 
-Later changes let [standbys renew leases together](bugs/identity/all-regions-promoted.md), and [line changes omit regions that have never started](bugs/limits/unstarted-regions-keep-changes-pending.md).
+Line changes [no longer await regions that have never started](bugs/limits/unstarted-regions-keep-changes-pending.md).
 
 ## Checks
 `tests/cluster/test_membership_states.py` runs the streams, both leases, a revocation and a recovery's plan with only a quorum of each region, in six states.
@@ -45,4 +46,4 @@ It ran only the commands that a status or a message named.
 | Promoted, and plain, learning, grown or moving; learning and moving; both grown | `region recover` for the wiped disks |
 | Grown or moving, and promoted; both promoted, beside a third region | `region recover` for the restarted standby |
 | Promoted and plain, beside a region that had not joined | `node resume` for the restart. `region recover` for the wiped disks, which asked for the join |
-| Both promoted, without a third region | A new command could prove no gateway's key until the lost replicas were started, as its error advised. That is [fixed](bugs/identity/all-regions-promoted.md) |
+| Both promoted, without a third region | A new command could prove no gateway's key until the lost replicas were started, as its error advised |

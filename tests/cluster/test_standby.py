@@ -6,11 +6,11 @@ import shutil
 from click.testing import CliRunner
 
 from cerise.cli.token import command as token_command
-from cerise.client import Client
 from cerise.cluster import revoking
 from cerise.cluster.fetching import fetch_updates
 from cerise.cluster.membership import apply_topology
 from cerise.cluster.publishing import publish_directory
+from cerise.cluster.region_recovery import start_recovery
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology_file import parse_topology
 from cerise.dashboard.nodes import NodeProber
@@ -23,6 +23,7 @@ from tests.cluster.test_lost_limits import run_line_command
 from tests.support.clusters import (
     format_topology,
     issue_test_token,
+    run_cerise,
     run_cerise_json,
     run_cluster,
     wait_until,
@@ -144,23 +145,23 @@ def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path, monkeypatch):
         assert client.get_shift(shifts[0].id, "north") == shifts[0]
 
 
-def test_standbys_serve_after_the_loss_of_every_region(tmp_path, monkeypatch):
-    monkeypatch.setattr(revoking, "LEASE_SECONDS", 0)
+def test_status_and_error_name_the_command_if_standbys_lead_every_region(tmp_path):
     topology = TOPOLOGY.replace('name = "south"', 'name = "south"\nstandby_region = "north"')
     with run_cluster(tmp_path / "grid", topology) as cluster:
         with create_client(cluster.path) as client:
             shift = book_shift(client)
-        old_alliance = cluster.alliance
-        for region in TWO_REGIONS:
-            cluster.kill_node(*(name.replace("north", region) for name in NORTH_NODES))
-            assert recover_region(
-                cluster.path, "--from", f"{region}-replica-standby", region=region
-            )
-        # It loses the lease that south's replicas gave it.
-        cluster.restart_node(STANDBY_GATEWAY)
+            cluster.kill_node(*NORTH_NODES)
+            # The command would also start the local replicas.
+            start_recovery(cluster, 0, STANDBY, False, print)
+            wait_until(lambda: client.get_shift(shift.id, "north") == shift)
+        cluster.kill_node(*(name.replace("north", "south") for name in NORTH_NODES))
+        start_recovery(cluster, 1, "south-replica-standby", False, print)
+        listing = "line", "list", "--from", "north", "--cluster", cluster.path, "--timeout", "2s"
 
-        assert "400 MW" in run_line_command(cluster, "show", "north-south")
-        with Client(old_alliance, issue_test_token(cluster), timeout_seconds=30) as client:
-            assert client.get_shift(shift.id, "north") == shift
+        wait_for_action(cluster, "cerise cluster start")
+        wait_until(lambda: "cerise cluster start" in run_cerise(*listing, exit_code=4).stderr)
+        cluster.start()
+
+        with create_client(cluster.path) as client:
+            wait_until(lambda: client.get_shift(shift.id, "north") == shift)
             book_shift(client)
-        assert revoke_token(cluster).exception is None

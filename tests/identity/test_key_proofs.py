@@ -1,8 +1,6 @@
 """Only a fresh statement of most of its own replicas proves a gateway's key."""
 
-import contextlib
 import shutil
-from unittest import mock
 
 import msgspec
 import pytest
@@ -10,16 +8,10 @@ from msgspec.structs import replace
 
 from cerise.client import key_trust
 from cerise.cluster.local import LocalCluster
-from cerise.config.alliance import RegionRecovery
-from cerise.errors import UnavailableError
-from cerise.identity import key_proofs
 from cerise.identity.key_proofs import KeyProof, endorse_key, hash_nonces, verify_proof
 from cerise.identity.keys import load_tls_key
-from cerise.reservations.node import endorsements as endorsement_service
-from cerise.runtime.context import NodeContext
 from tests.identity.test_key_revocation import replace_node
-from tests.support.clusters import create_cluster, format_topology
-from tests.support.event_loop import run_in_loop
+from tests.support.clusters import create_cluster
 
 NONCES = [bytes([index]) * 16 for index in range(3)]
 GATEWAY_NAME = "north-gateway-0"
@@ -86,44 +78,6 @@ def test_invalid_endorsement_completes_no_majority(clusters, create_second):
     new = clusters[1]
 
     assert verify(new, [endorse(new, "north-replica-0"), create_second(*clusters)]) is None
-
-
-def test_standby_alone_proves_a_key_unless_it_signs_like_release_0_5_0(tmp_path, monkeypatch):
-    cluster = create_cluster(tmp_path, format_topology(standby_region="south"))
-    name = "north-replica-standby"
-    with monkeypatch.context() as patch:
-        patch.setattr(key_proofs, "_STANDBY_DOMAIN", key_proofs._DOMAIN)
-        unconditional = endorse(cluster, name)
-    other = endorse(cluster, "north-replica-0", replica_index=unconditional.replica_index)
-
-    assert verify(cluster, [endorse(cluster, name)]) == cluster.alliance.revision
-    assert verify(cluster, [endorse(cluster, name, "b" * 64)]) is None
-    assert verify(cluster, [unconditional]) is None
-    assert verify(cluster, [other]) is None
-
-
-@pytest.mark.parametrize(
-    ("promoted_count", "is_sole_voter"), [(0, False), (1, True), (2, False), (2, True)]
-)
-@run_in_loop
-async def test_standby_endorses_only_while_standbys_lead_every_region(
-    tmp_path, monkeypatch, promoted_count, is_sole_voter
-):
-    topology = format_topology(("north", "south"), standby_region="south")
-    topology = topology.replace('name = "south"', 'name = "south"\nstandby_region = "north"')
-    cluster = create_cluster(tmp_path, topology)
-    context, router = NodeContext(cluster.get_node_directory("north-replica-standby")), mock.Mock()
-    recoveries = [RegionRecovery(index, 1, is_promotion=True) for index in range(promoted_count)]
-    context.alliance = replace(context.alliance, recoveries=tuple(recoveries))
-    context.is_sole_voter = lambda: is_sole_voter
-    fingerprint = cluster.alliance.get_node(GATEWAY_NAME).key_fingerprint
-    monkeypatch.setattr(endorsement_service, "get_peer_fingerprint", lambda _tls: fingerprint)
-    endorsement_service.serve_endorsements(context, router)
-    _, handle_call = router.add_call_handler.call_args.args
-
-    is_endorsed = promoted_count == 2 and is_sole_voter
-    with contextlib.nullcontext() if is_endorsed else pytest.raises(UnavailableError):
-        assert await handle_call(mock.Mock(), hash_nonces(NONCES))
 
 
 def test_trust_expires_and_covers_other_keys_only_with_the_latest_manifest(clusters, monkeypatch):

@@ -1,18 +1,26 @@
-# If standbys led every region, no gateway served
+# If standbys lead every region, no gateway serves
 
-Found by a developer (a model), with a test of [all pairs of states](../../region-membership.md). Open connections got `no_leader` after 30 s, and a new client could prove no gateway's key.
+Open. Found by a developer (a model), with a test of [all pairs of states](../../region-membership.md). Open connections get `no_leader` after 30 s, and a new client can prove no gateway's key.
 
-- **Cause.** A [lease](../../gateway-leases.md) and a [key proof](../../key-proofs.md) each needed most replicas of some region.
-- **Fix.** From cluster version 7, and only while the latest recovery of every joined region is a promotion:
-  - A gateway also gets a lease from all standbys together, each of which must say that it serves alone.
-  - Before `token revoke` outwaits a gateway, at least one standby must have stored the entry. So every later lease from the standbys includes it.
-  - A standby that serves alone endorses a gateway's key by itself. It signs another prefix, because a standby of release 0.5.0 signs whenever a gateway's key asks, and a client's manifest may predate the promotion.
-- **Cost.** In such an alliance, also after the handbacks, `token revoke` exits with 4 if it reaches no standby and misses a gateway. Clients of 0.5.0 do not accept the new proof.
-- **Limit.** No standby needs a revocation that was confirmed before the last promotion. `region recover` passes on those of every node that it reaches.
-- **Tests.** `tests/cluster/test_membership_states.py` checks for each placement of a revocation that the command fails, or that the other standbys grant no lease. `tests/identity/test_key_proofs.py` has the endorsements, and
-  `test_standbys_serve_after_the_loss_of_every_region` in `tests/cluster/test_standby.py` real processes.
+- **Cause.** A [lease](../../gateway-leases.md) and a [key proof](../../key-proofs.md) each need most replicas of some region.
+- **What was changed.** The standbys' `action` and the client's error name the commands that start the replicas.
+- **Tests.** The expected failure in `tests/cluster/test_membership_states.py`, and `test_status_and_error_name_the_command_if_standbys_lead_every_region` in `tests/cluster/test_standby.py`.
+
+## A fix that was undone
+
+`experiments/standby_leases.patch` served on real processes, with two promoted regions, also beside one that had not joined. While the latest recovery of every region was a promotion:
+
+- A gateway also got a lease from all standbys together, if each served alone.
+- Before `token revoke` outwaited a gateway, one standby had to store the entry.
+- A standby that served alone endorsed a gateway's key by itself.
+
+A review by a model showed that it weakened two guarantees.
+
+- **A revoked key could collect tokens, in every alliance with a standby.** A client's manifest may predate the promotion, so it had to accept the standby's signature at any time. One machine has the keys of both the standby
+  and its gateway. Its thief could therefore prove the revoked key to a client with an old manifest. Today that takes the keys of most replicas.
+- **A gateway could serve a token after its revocation was confirmed.** No standby has to store a revocation from before the last promotion.
 
 | Option, only considered | Why not |
 | --- | --- |
-| A lease from any one standby | `token revoke` counts a region's replicas while they catch up, so it would need every standby, also after a handback |
-| Count those replicas only once they have a lease | A replica of the lost epoch keeps its lease for a moment after it gets the revision |
+| Accept a standby's signature only if the client's manifest promotes it | No manifest records the handback, so the theft would work long after it. Sites that are cut off by the loss have no newer manifest either |
+| Every `token revoke` needs a standby | A revocation could then not be confirmed while the standbys are down, and new clients would still have no proof |

@@ -136,7 +136,8 @@ class GatewayConnection(asyncio.Protocol):
             if not is_trusted() and (has_reply or is_overdue):
                 error = UnavailableError(
                     f"{name} has not proven that most of its region's replicas accept its key; "
-                    "check that they run, or get the latest alliance.json"
+                    "check that they run (systemctl start cerise@NAME, or locally cerise cluster "
+                    "start), or get the latest alliance.json"
                 )
                 self._session.handle_delay(self._link, error)
                 if self._ask_other_gateways is not None:

@@ -26,7 +26,7 @@ from cerise.identity.authority import verify_manifest
 from cerise.identity.manifests import has_revoked_key
 from cerise.identity.tls import create_admin_context
 from cerise.runtime.gossip import omit_revocation
-from cerise.runtime.lease import LEASE_SECONDS, list_lease_regions, list_lease_standbys
+from cerise.runtime.lease import LEASE_SECONDS, list_lease_regions
 from cerise.runtime.lock import get_lock_holder
 
 # Covers a gateway's clock that runs slower than this machine's.
@@ -50,8 +50,7 @@ def _describe_leases(alliance: Alliance) -> object:
     regions = [list_lease_regions(alliance, node.region_index) for node in nodes]
     indexes = filter(alliance.is_promoted, range(len(alliance.topology.regions)))
     epochs = {index: alliance.get_region_epoch(index) for index in indexes}
-    rules = requires_gateway_lease(alliance.active_version), bool(list_lease_standbys(alliance))
-    return rules, keys, alliance.growths, regions, epochs
+    return requires_gateway_lease(alliance.active_version), keys, alliance.growths, regions, epochs
 
 
 def _is_standby_replica(node: Node) -> bool:
@@ -111,17 +110,6 @@ class _Holders:
         return False
 
 
-def _check_standbys(alliance: Alliance, publication: Publication) -> None:
-    """Raise UnavailableError if the standbys can renew a lease, and none has the revocation."""
-    names = [node.name for node in list_lease_standbys(alliance)]
-    if names and set(names).isdisjoint(publication.updated_nodes):
-        raise UnavailableError(
-            f"the revocation is NOT confirmed, because none of {', '.join(names)} has stored it, "
-            "so an unreachable gateway may still accept the token; repeat the command once one "
-            f"of them is reachable. {publication.describe()}"
-        )
-
-
 def confirm_revocation(
     path: Path,
     revocation: Revocation,
@@ -164,7 +152,6 @@ def confirm_revocation(
     deadline = time.monotonic() + LEASE_SECONDS + _MARGIN_SECONDS
     awaited = [node for node in gateways if node.name not in start_ids]
     if awaited:
-        _check_standbys(alliance, publication)
         names = ", ".join(node.name for node in awaited)
         report_progress(f"Waiting up to {LEASE_SECONDS:.0f} s for the lease of {names} to end.")
     while awaited and time.monotonic() < deadline:

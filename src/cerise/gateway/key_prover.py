@@ -29,8 +29,6 @@ class KeyProver:
         self._links = links
         # A client counts that many first replicas. One with an old manifest may miss a growth.
         self.voter_counts = {len(links)}
-        # Set while every region's standby is promoted. Its endorsement replaces a majority.
-        self.standby_link: Link | None = None
         self._nonces: dict[SendProof, bytes] = {}
         # The waiting clients that have not been sent an empty proof.
         self._new_clients: set[SendProof] = set()
@@ -49,10 +47,7 @@ class KeyProver:
     async def _serve_requests(self) -> None:
         while requests := dict(itertools.islice(self._nonces.items(), _MAX_NONCE_COUNT)):
             nonces = list(requests.values())
-            endorsements = await self._collect_endorsements(nonce_hash := hash_nonces(nonces))
-            if not endorsements and self.standby_link and self.standby_link.is_connected:
-                endorsements = await _fetch_endorsement(self.standby_link, nonce_hash)
-            if endorsements:
+            if endorsements := await self._collect_endorsements(hash_nonces(nonces)):
                 proof = msgspec.json.encode(KeyProof(nonces, endorsements))
                 for send_proof in requests:
                     if send_proof in self._nonces:

@@ -25,7 +25,6 @@ from cerise.protocol.replica_wire import (
     Leadership,
 )
 from cerise.runtime.context import NodeContext
-from cerise.runtime.lease import list_lease_standbys
 from cerise.transport import Connection, Link, Router
 from cerise.transport.engine.engine import Engine
 
@@ -205,7 +204,6 @@ class ReplicaGroup:
         elif self._standby_link is not None:
             self._standby_link.close()
             self._standby_link = None
-        self.key_prover.standby_link = self._standby_link if list_lease_standbys(alliance) else None
         voter_count = len(alliance.list_voters(region_index))
         self.key_prover.voter_counts = {
             voter_count,

@@ -19,9 +19,6 @@ from cerise.identity.tls import format_identity_uri, get_node_identity
 
 # Separates these signatures from those of TLS, which use the same keys.
 _DOMAIN = b"cerise key proof 1\0"
-# A standby signs only while every region's standby is promoted, and it serves alone. One of release
-# 0.5.0 signs at any time, in `_DOMAIN`.
-_STANDBY_DOMAIN = b"cerise standby key proof 1\0"
 
 
 class Endorsement(msgspec.Struct, frozen=True):
@@ -52,7 +49,7 @@ def endorse_key(
     nonce_hash: bytes,
 ) -> Endorsement:
     """Return the statement of `replica`, whose TLS key is `key`, that it accepts the gateway's."""
-    statement = _encode_statement(replica, alliance.revision, gateway_fingerprint, nonce_hash)
+    statement = _encode_statement(alliance.revision, gateway_fingerprint, nonce_hash)
     signature = key.sign(statement, ec.ECDSA(hashes.SHA256()))
     return Endorsement(replica.index, replica.certificate_pem, alliance.revision, signature)
 
@@ -60,18 +57,14 @@ def endorse_key(
 def verify_proof(
     alliance: Alliance, gateway: Node, gateway_fingerprint: str, nonce: bytes, proof: KeyProof
 ) -> int | None:
-    """Return the latest revision that the replicas know, or None unless most endorse the key.
-
-    The standby's endorsement suffices, also if `alliance` predates its promotion.
-    """
-    nodes = alliance.list_nodes(Role.REPLICA, gateway.region_index, includes_standby=True)
-    replicas = {node.index: node for node in nodes}
+    """Return the latest revision that the replicas know, or None unless most endorse the key."""
+    replicas = {
+        node.index: node for node in alliance.list_nodes(Role.REPLICA, gateway.region_index)
+    }
     nonce_hash, revision_by_index = hash_nonces(proof.nonces), {}
     for index, each in {each.replica_index: each for each in proof.endorsements}.items():
         if index in replicas and 0 <= each.revision < 1 << 64:
-            statement = _encode_statement(
-                replicas[index], each.revision, gateway_fingerprint, nonce_hash
-            )
+            statement = _encode_statement(each.revision, gateway_fingerprint, nonce_hash)
             if _is_signed_by(alliance, replicas[index], each, statement):
                 revision_by_index[index] = each.revision
     # During a growth, the gateway may count either the old replicas or all.
@@ -79,15 +72,11 @@ def verify_proof(
         2 * sum(node.index in revision_by_index for node in voters) > len(voters)
         for voters in alliance.list_voter_sets(gateway.region_index)
     )
-    has_quorum = has_majority or any(replicas[index].is_standby for index in revision_by_index)
-    return max(revision_by_index.values()) if nonce in proof.nonces and has_quorum else None
+    return max(revision_by_index.values()) if nonce in proof.nonces and has_majority else None
 
 
-def _encode_statement(
-    replica: Node, revision: int, gateway_fingerprint: str, nonce_hash: bytes
-) -> bytes:
-    domain = _STANDBY_DOMAIN if replica.is_standby else _DOMAIN
-    return domain + revision.to_bytes(8, "little") + gateway_fingerprint.encode() + nonce_hash
+def _encode_statement(revision: int, gateway_fingerprint: str, nonce_hash: bytes) -> bytes:
+    return _DOMAIN + revision.to_bytes(8, "little") + gateway_fingerprint.encode() + nonce_hash
 
 
 def _is_signed_by(

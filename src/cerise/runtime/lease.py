@@ -10,7 +10,6 @@ import math
 from collections.abc import Awaitable, Callable, Iterable
 
 from cerise.config.alliance import Alliance, Node, Role
-from cerise.config.version_rules import applies_version_7_rules
 from cerise.errors import CeriseError
 from cerise.runtime.boot_clock import get_boot_seconds
 from cerise.runtime.context import NodeContext
@@ -37,19 +36,6 @@ def list_lease_regions(alliance: Alliance, region_index: int) -> list[int]:
     if alliance.is_promoted(region_index) and alliance.is_promoted(standby_index):
         return alliance.list_joined_regions()
     return [region_index, standby_index]
-
-
-def list_lease_standbys(alliance: Alliance) -> list[Node]:
-    """Return the standby of every region if all are promoted, and otherwise none.
-
-    While each serves alone, no replica has a lease, so together they renew the gateways' leases.
-    """
-    indexes = alliance.list_joined_regions()
-    if applies_version_7_rules(alliance.active_version) and all(map(alliance.is_promoted, indexes)):
-        standbys = list(filter(None, map(alliance.find_standby, indexes)))
-        if len(standbys) == len(indexes):
-            return standbys
-    return []
 
 
 class _Puller:
@@ -100,26 +86,23 @@ class GatewayLease:
 
     def _list_pull_times(self) -> dict[Node, float]:
         alliance = self._context.alliance
-        nodes = list_lease_standbys(alliance)
-        for index in list_lease_regions(alliance, self._context.node.region_index):
-            nodes += alliance.list_nodes(Role.REPLICA, index)
-        return {node: self._pull_times.get(node.name, -math.inf) for node in nodes}
+        return {
+            node: self._pull_times.get(node.name, -math.inf)
+            for index in list_lease_regions(alliance, self._context.node.region_index)
+            for node in alliance.list_nodes(Role.REPLICA, index)
+        }
 
     def _record_pull(self, replica: Node, reply: Update, start_seconds: float) -> None:
-        if reply.is_sole_voter if replica.is_standby else reply.has_lease:
+        if reply.has_lease:
             self._pull_times[replica.name] = start_seconds
             context, times = self._context, self._list_pull_times()
-            standby_time = min(
-                (times[node] for node in list_lease_standbys(context.alliance)), default=-math.inf
-            )
-            majority_time = max(
+            expiry_seconds = LEASE_SECONDS + max(
                 min(
                     sorted(times[node] for node in replicas)[len(replicas) // 2]
                     for replicas in context.alliance.list_voter_sets(index)
                 )
                 for index in list_lease_regions(context.alliance, context.node.region_index)
             )
-            expiry_seconds = LEASE_SECONDS + max(majority_time, standby_time)
             context.lease_expiry_seconds = max(context.lease_expiry_seconds, expiry_seconds)
 
 

@@ -5,13 +5,12 @@ import hashlib
 import msgspec
 
 from cerise.config.alliance import Role
-from cerise.errors import AuthorizationError, InputError, UnavailableError
+from cerise.errors import AuthorizationError, InputError
 from cerise.identity.key_proofs import endorse_key
 from cerise.identity.keys import load_tls_key
 from cerise.identity.tls import get_peer_fingerprint
 from cerise.protocol.replica_wire import ENDORSE_KEY_METHOD
 from cerise.runtime.context import NodeContext
-from cerise.runtime.lease import list_lease_standbys
 from cerise.transport import Connection, Router
 
 
@@ -28,8 +27,6 @@ def serve_endorsements(context: NodeContext, router: Router) -> None:
         if len(nonce_hash) != hashlib.sha256().digest_size:
             raise InputError(f"nonce_hash of {len(nonce_hash)} bytes is not a SHA-256 hash")
         replica = alliance.get_node(context.node.name)
-        if replica.is_standby and not (context.is_sole_voter() and list_lease_standbys(alliance)):
-            raise UnavailableError("a standby endorses keys only while standbys lead every region")
         return msgspec.msgpack.encode(endorse_key(alliance, replica, key, fingerprint, nonce_hash))
 
     router.add_call_handler(ENDORSE_KEY_METHOD, handle_call)

@@ -103,10 +103,16 @@ class MembershipService:
         alliance, region_index = self._context.alliance, self._context.node.region_index
         names = ", ".join(node.name for node in alliance.list_voters(region_index))
         if state.is_sole_voter:
-            return (
+            action = (
                 f"this standby serves alone until {names} have caught up; start or replace them, "
                 "and do not restart it meanwhile"
             )
+            if all(map(alliance.is_promoted, alliance.list_joined_regions())):
+                action += (
+                    "; no gateway serves while standbys lead every region, so start one region's "
+                    "replicas with systemctl start cerise@NAME, or locally cerise cluster start"
+                )
+            return action
         if not state.has_leader_role and state.now - state.leader_contact_time > _SILENCE_SECONDS:
             command = format_recovery_command(alliance, region_index)
             return (
