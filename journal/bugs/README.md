@@ -723,7 +723,7 @@ A node or command trusted its own stored copy before it had heard from the other
 - [`token inspect` accepted a fleet's token for a revoked site](identity/inspect-accepts-revoked-fleet-site.md)
 - [With many revoked tokens, each `token revoke` stalled all regions](identity/long-revocation-list-stalls-regions.md)
 - [With two regions, one led by its standby, a restart of the other stopped both](identity/promoted-peer-grants-no-lease.md)
-- [If standbys led every region, no gateway served](identity/all-regions-promoted.md)
+- [If standbys lead every region, no gateway serves](identity/all-regions-promoted.md)
 - [At a promoted standby, a revoked token was reported as `no_gateway`](client/standby-hides-revoked-token.md)
 
 ## Backups, membership and upgrades
