@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cerise.config.sharing import SharingSettings
 from cerise.config.topology import MAX_OPERATOR_COUNT
@@ -10,7 +11,13 @@ from cerise.protocol.capacity import HintTable, ReadCapacity
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, SITE_INDEX_BITS, Reason, Status
 from cerise.protocol.control import SetLimit, SetQuota
 from cerise.protocol.hints import RUN_DTYPE, SHARE_ROW
-from cerise.reservations.state.hints import create_hints, encode_hints, is_valid_hint, load_hints
+from cerise.reservations.state.hints import (
+    SitePeaks,
+    create_hints,
+    encode_hints,
+    is_valid_hint,
+    load_hints,
+)
 from cerise.reservations.table.layout import RING_LENGTH, RING_MASK
 from tests.gateway.test_capacity_copy import create_site
 from tests.reservations.scripted import ScriptedGrid
@@ -132,6 +139,9 @@ def test_no_site_is_shown_more_than_its_share_leaves(site_count, interval_count,
     for site_key, power_kw in enumerate(powers_kw):
         fields = {"site_key": site_key, "interval_count": interval_count}
         central.commit([grid.create_request(SOUTH, power_kw, FAR, **fields)])
+        # A hold times out after 1,000 further requests.
+        if site_key % 500 == 0:
+            grid.exchange_messages()
     grid.exchange_messages()
     machine = central.machine
     hints = encode_hints(machine.arrays, [CENTRAL_TO_SOUTH], 1)
@@ -174,13 +184,60 @@ def test_omitted_usage_does_not_lower_a_smaller_share():
     assert read_power_of_idle_site(FAR + 9) == 5000
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a hint has room for 512 site ranges")
 def test_site_that_holds_nothing_is_shown_its_whole_share():
-    power_kw = read_power_of_idle_site(FAR)
+    assert read_power_of_idle_site(FAR) == 20_000
 
-    assert 0 < power_kw <= 20_000
+
+def read_errors_of_sites(powers_kw, has_cached_peaks=False):
+    """Sites of 14 operators hold `powers_kw` of their 20 MW, each in one of 100 intervals.
+
+    Return by how much each site's figures are too low, by site and interval.
+    """
+    grid = ScriptedGrid(limit_kw=2 * 10**6, sharing=SharingSettings(site_percent=1, beyond_hours=0))
+    central, expected_kw = grid.regions[CENTRAL], np.full((len(powers_kw), 100), 20_000)
+    sites = [replace(create_site(x // 14), operator_index=x % 14) for x in range(len(powers_kw))]
+    for index, (site, power_kw) in enumerate(zip(sites, powers_kw, strict=True)):
+        site_key = site.operator_index << SITE_INDEX_BITS | site.site_index
+        fields = {"site_key": site_key, "interval_count": 1}
+        if power_kw:
+            central.commit([grid.create_request(SOUTH, power_kw, FAR + index % 100, **fields)])
+        expected_kw[index, index % 100] -= power_kw
+        if index % 500 == 0:
+            grid.exchange_messages()
+    grid.exchange_messages()
+    peaks = SitePeaks()
+    for _ in range(4 * has_cached_peaks):
+        peaks.refresh_slice(central.machine.lines.ledger)
+    assert (len(peaks.peaks_kw) > 0) == has_cached_peaks
+    hints = encode_hints(central.machine.arrays, [CENTRAL_TO_SOUTH], 14, peaks.peaks_kw)
+    assert is_valid_hint(hints[CENTRAL_TO_SOUTH])
+    table = HintTable(grid.time_ms, RING_LENGTH, [[], [], [(CENTRAL_TO_SOUTH,)]], hints)
+    snapshot = CapacitySnapshot(table, create_alliance().topology)
+    call = ReadCapacity(destination=SOUTH, start_interval=FAR, interval_count=100)
+    return expected_kw - [snapshot.create_report(x, call).routes[SOUTH][0].powers_kw for x in sites]
+
+
+@pytest.mark.parametrize("max_power_kw", [3000, 30_000])
+@pytest.mark.parametrize("site_count", [1500, 5000])
+def test_site_is_shown_its_share_less_at_most_its_own_peak(site_count, max_power_kw):
+    generator = np.random.default_rng(0)
+    powers_kw = generator.integers(-max_power_kw // 2, max_power_kw, site_count).clip(0, 20_000)
+
+    errors_kw = read_errors_of_sites(powers_kw.tolist(), has_cached_peaks=site_count > 3072)
+
+    assert errors_kw.min() >= 0
+    # The levels take up to 1,334 kW, and rounding 1,000. More sites share the table's buckets.
+    is_close = errors_kw.max(axis=1) <= powers_kw + 2334 * (powers_kw > 0)
+    assert is_close.all() if site_count == 1500 else is_close.mean() > 0.4
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a hint has room for 383 site ranges")
+def test_site_is_shown_its_whole_share_outside_its_own_shifts():
+    errors_kw = read_errors_of_sites([20_000] * 600)
+
+    assert errors_kw.min() == 0
     with check_required_behavior():
-        assert power_kw == 20_000
+        assert errors_kw.max() == 0
 
 
 def retry_after_refusals(refusal_count):

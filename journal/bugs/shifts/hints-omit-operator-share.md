@@ -10,13 +10,11 @@ Case `capacity_wrong_under_schedule`, found on real processes by an independent 
 - **Cost.** Where usage varies widely, an allowance above the ceiling reads too low, so a flexible request can get a later start, or a plain one a longer route, than it needs.
   The choice of routes still ignores omitted site ranges, and learns of them from votes. Before version 7, a schedule's steps are smoothed to their minimum.
 - **A side effect.** An independent tester (a model) read 0 kW for a site that held nothing, in empty hours with a lower limit (case `capacity_reads_zero_for_idle_site`): one largest usage was subtracted from every share.
-  The hint now also states its ceiling, below which no measured site is omitted. Above it, a site still reads too little, which is open: 512 ranges cannot tell hundreds of sites apart.
+  The hint now also states its ceiling, below which no measured site is omitted. Above it, a site still read too little, until the hint got [each site's peak](others-shifts-lower-site-capacity.md).
 
 | Option, only considered | Why not |
 | --- | --- |
 | Room for all rows | 33 rows of 579 runs are 114 kB for each counter, ten times a second, and entries with flexible requests carry them |
 | Lower bounds alone | The case's steps differ by 27%, which would be the error |
 | One relative tolerance for all values | The allowances of operators near their share, which decide most, would no longer be exact |
-| A table of each site's peak usage, for gateways | At 4 bits for each of 9,000 sites it takes 375 of the 512 ranges, which choose routes. A smaller one confuses sites, and any ignores when a site holds its peak |
-| A gateway asks each line's owner for one site's usage | Exact, but a new call between regions, and work for the leaders that grows with the callers |
 | A tolerance of everything above the ceiling | One large booking would lower its operator's figure for all 48 hours |

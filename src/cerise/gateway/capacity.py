@@ -34,6 +34,7 @@ from cerise.protocol.hints import (
     SITE_RANGE_DTYPE,
 )
 from cerise.protocol.records import Records
+from cerise.protocol.site_peaks import read_peak_kw
 
 _Powers = NDArray[np.int64]
 _POWERS_OF_TEN = 10 ** np.arange(10)
@@ -71,21 +72,33 @@ class CapacitySnapshot:
         self._positions = intervals % table.ring_length
         self._hints: dict[int, tuple[Records, Records]] = {}
         self._rows: dict[tuple[int, int], _Powers] = {}
+        # By destination, the site ranges of its routes' counters, and the keys in them.
+        self._ranges: dict[int, list[Records]] = {}
         self._site_keys: dict[int, set[int]] = {}
+        # By a destination and a peak on each of those counters, the first omitted site.
+        self._first_site_keys: dict[tuple[int, ...], int] = {}
         self._powers: dict[tuple[int, Account], list[RoutePower]] = {}
 
     def find_account(self, principal: Principal, destination: int) -> Account:
-        """A site has its operator's account, unless its own share limits it on these routes."""
+        """A site has its operator's account, unless its own share limits it on these routes.
+
+        Sites that the hints omit, and that have the same peaks, share the first one's account.
+        """
         if destination not in self._site_keys:
             directions = {each for route in self._list_routes(destination) for each in route}
             hints = filter(None, map(self._get_hint, directions))
-            keys = (ranges["site_key"].tolist() for _, ranges in hints)
+            self._ranges[destination] = [ranges for _, ranges in hints if len(ranges)]
+            keys = (ranges["site_key"].tolist() for ranges in self._ranges[destination])
             self._site_keys[destination] = set().union(*keys)
         site_key = principal.operator_index << SITE_INDEX_BITS | principal.site_index
         site_keys = self._site_keys[destination]
-        site_key = site_key if site_key in site_keys else OMITTED_SITE_KEY
-        is_limited = principal.role is TokenRole.SITE and site_key in site_keys
-        return principal.operator_index, site_key if is_limited else None
+        is_limited = site_key in site_keys or OMITTED_SITE_KEY in site_keys
+        if not (principal.role is TokenRole.SITE and is_limited):
+            return principal.operator_index, None
+        if site_key not in site_keys:
+            peaks_kw = (read_peak_kw(ranges, site_key) for ranges in self._ranges[destination])
+            site_key = self._first_site_keys.setdefault((destination, *peaks_kw), site_key)
+        return principal.operator_index, site_key
 
     def list_route_powers(self, destination: int, account: Account) -> list[RoutePower]:
         """Return the powers from `first_interval` on."""
@@ -150,8 +163,8 @@ class CapacitySnapshot:
             site_kw = np.full_like(route_kw, MAX_POWER_KW)
             if site_key is not None and len(ranges) and ranges[-1]["site_key"] == OMITTED_SITE_KEY:
                 is_shared &= share_kw < MAX_POWER_KW
-                _, ceiling_kw, unmeasured_kw, omitted_kw = ranges[-1].tolist()
-                shared_kw = share_kw[is_shared]
+                _, ceiling_kw, unmeasured_kw, _ = ranges[-1].tolist()
+                shared_kw, omitted_kw = share_kw[is_shared], read_peak_kw(ranges, site_key)
                 site_kw[is_shared] = np.maximum(
                     shared_kw - omitted_kw, (shared_kw - unmeasured_kw).clip(max=ceiling_kw)
                 )

@@ -25,6 +25,7 @@ from cerise.reservations.apply.messages import apply_messages
 from cerise.reservations.apply.requests import apply_requests
 from cerise.reservations.capacity.counter_recount import add_counter_outcomes, add_counter_usage
 from cerise.reservations.capacity.hints import encode_runs
+from cerise.reservations.capacity.row_peaks import measure_row_peaks
 from cerise.reservations.capacity.site_hints import encode_site_ranges
 from cerise.reservations.capacity.site_recount import (
     add_site_rows,
@@ -155,6 +156,7 @@ def _load_query_kernels() -> None:
     runs = np.empty(0, RUN_DTYPE)
     encode_runs.compile((typeof(state), int64, int64, typeof(runs)))  # type: ignore[attr-defined]
     encode_site_ranges(state, 0, hints.site_ranges[0], hints.free_kw[0])
+    measure_row_peaks(state, 0, hints.free_kw[0], np.empty(0, np.int32), np.empty(0, np.int64))
     victims, ranks = np.empty(0, VICTIM_DTYPE), np.empty(0, np.uint64)
     planning.remove_shifts(victims, victims, 0, np.empty(0, np.int64))
     planning.admit_shifts(victims, victims, 0, np.empty(0, np.int64), ranks)

@@ -7,12 +7,15 @@ from numpy.typing import NDArray
 
 from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.native.buffers import copy_to_array
 from cerise.protocol.codes import MAX_POWER_KW
-from cerise.protocol.hints import RUN_DTYPE, SITE_RANGE_DTYPE
+from cerise.protocol.hints import OMITTED_SITE_KEY, RUN_DTYPE, SITE_RANGE_DTYPE
 from cerise.protocol.records import view_bytes
+from cerise.protocol.site_peaks import PEAK_RANGE_COUNT, encode_peaks
 from cerise.reservations.capacity import received_hints
 from cerise.reservations.capacity.hints import MAX_RUN_COUNT, encode_runs
+from cerise.reservations.capacity.row_peaks import measure_row_peaks
 from cerise.reservations.capacity.site_hints import MAX_SITE_RANGE_COUNT, encode_site_ranges
 from cerise.reservations.capacity.site_usage import count_rows_by_direction, count_site_rows
 from cerise.reservations.table.layout import RING_LENGTH, CapacityLedger, Hints, State
@@ -67,12 +70,30 @@ def encode_hints(
 ) -> dict[int, bytes]:
     """Return the hint of each of the owned `directions`. See SitePeaks for `site_peaks_kw`."""
     runs = np.empty(MAX_RUN_COUNT, RUN_DTYPE)
-    ranges, hints = np.empty(MAX_SITE_RANGE_COUNT, SITE_RANGE_DTYPE), {}
+    hints = {}
     for direction in directions:
         hints[direction] = runs[: encode_runs(state, direction, operator_count, runs)].tobytes()
-        if range_count := encode_site_ranges(state, direction, ranges, site_peaks_kw):
-            hints[direction] += received_hints.SEPARATOR + ranges[:range_count].tobytes()
+        if ranges := _encode_site_part(state, direction, site_peaks_kw):
+            hints[direction] += received_hints.SEPARATOR + ranges
     return hints
+
+
+def _encode_site_part(state: State, direction: int, recent_kw: NDArray[np.int32]) -> bytes:
+    """Return the site ranges, with the table of `protocol/site_peaks.py` if some are omitted."""
+    if (row_count := count_site_rows(state.ledger)) == 0:
+        return b""
+    peaks_kw, site_keys = np.zeros(row_count, np.int32), np.empty(row_count, np.int64)
+    measure_row_peaks(state, direction, recent_kw, peaks_kw, site_keys)
+    has_table = applies_version_7_rules(state.registers[0]["entry_version"])
+    ranges = np.empty(MAX_SITE_RANGE_COUNT - has_table * PEAK_RANGE_COUNT, SITE_RANGE_DTYPE)
+    ranges = ranges[: encode_site_ranges(state, direction, ranges, peaks_kw)]
+    if len(ranges) == 0 or (omission := ranges[-1])["site_key"] != OMITTED_SITE_KEY:
+        return ranges.tobytes()
+    if omission["allowed_kw"] == MAX_POWER_KW:
+        omission["allowed_kw"] = peaks_kw.max()
+    rows = np.flatnonzero(peaks_kw)
+    table = encode_peaks(site_keys[rows], peaks_kw[rows], int(omission["allowed_kw"]))
+    return b"".join(part.tobytes() for part in (ranges[:-1], table, ranges[-1:]))
 
 
 def group_counters(
