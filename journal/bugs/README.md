@@ -14,6 +14,7 @@ A rule was checked once, when a request arrived, although its inputs could chang
 - [A failed call named the wrong cause](shifts/error-hides-its-cause.md)
 - [A finished shift was revoked](shifts/finished-shift-revoked.md)
 - [Hints omitted the operators' shares](shifts/hints-omit-operator-share.md)
+- [Other sites' shifts lowered a site's figure in `cerise capacity`](shifts/others-shifts-lower-site-capacity.md)
 - [A transit region in its cold start attracted shifts](shifts/closed-transit-attracts-shifts.md)
 - [Other operators' refusals evicted a flexible request's votes](shifts/evicted-votes.md)
 - [Hints omitted a site's share](shifts/hints-omit-site-share.md)
