@@ -47,5 +47,5 @@ def read_peak_kw(ranges: Records, site_key: int) -> int:
         return 0
     index, offset = divmod(_compute_bucket(site_key), _LEVELS_PER_RANGE)
     table = ranges[-1 - PEAK_RANGE_COUNT : -1].view(_RANGE_DTYPE)
-    level = int(table["levels"][index, offset // 2]) >> 4 * (offset % 2) & _MAX_LEVEL
+    level: int = int(table["levels"][index, offset // 2]) >> 4 * (offset % 2) & _MAX_LEVEL
     return -(-level * int(ranges[-1]["allowed_kw"]) // _MAX_LEVEL)
