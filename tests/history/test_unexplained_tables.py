@@ -108,6 +108,7 @@ def importer(tmp_path):
         ("Device: 00:11:22:33:44:55", "Device: 00:11:22:33:44:56"),
         ("IP: 10.1.1.20", "IP: 10.1.1.21"),
         ("Rack 1.2.10", "Rack 1.2.11"),
+        ("Logger 2024_01_123", "Logger 2024_02_123"),
         ("State: SA", "State: MO"),
         ("Contact: Jan Meyer", "Contact: Mai Meyer"),
     ],
@@ -197,6 +198,8 @@ def test_number_that_may_be_an_id_is_not_masked(template):
         ("June 2025 Depot North", "July 2025 Depot North"),
         ("Depot North, June consumption", "Depot North, July consumption"),
         ("Lastgang Juni", "Lastgang Juli"),
+        ("Consumption usage_2025_06.csv", "Consumption usage_2025_07.csv"),
+        ("usage_2025_06_01.csv", "usage_2025_07_01.csv"),
         ("Depot North for 2025", "Depot North for 2026"),
         ("Lastgang 1.6.25 bis 30.6.25", "Lastgang 1.7.25 bis 31.7.25"),
     ],
@@ -254,7 +257,7 @@ def test_title_that_contradicts_a_saved_mapping_needs_a_decision(importer, title
 
 
 def test_first_title_with_another_quantity_among_other_words_needs_a_decision(importer):
-    with pytest.raises(MappingRequiredError):
+    with pytest.raises(MappingRequiredError, match="title has 'generation"):
         importer.import_lines("Generation report for Depot North", "start_utc;kW", *format_rows(1))
 
 

@@ -10,4 +10,5 @@ A changed `Demand in period: 512 kW` refused the same meter's next export.
   But titles are compared before the readings are parsed, a creation date can be any later day, and a total may be of another period or register. It was not built.
 - **What remains.** The masks are a vocabulary. Two meters whose titles differ only in something that reads as a date or total, such as `Max power: 22 kW` or `Annual consumption: 3500 kWh`, still look like two exports of one meter, as two files without titles do.
 - **Cost.** `Power: 512 kW`, and a day without a year before a name (`1 June Depot`), need `--name` when they change.
+- **A related find.** Another tester (a model) had `export_2025_02.csv` in a title, which was refused every month with an error that did not name the title (`dated_title_refuses_every_export`). An underscore now separates a date's parts too, and the error names a word such as `export`.
 - **Test.** `tests/history/test_unexplained_tables.py::test_title_of_another_meter_needs_a_name` and `test_labelled_total_is_masked`. 31 new cases failed without the fix.

@@ -84,7 +84,9 @@ def map_columns(
     doubtful_words = []
     # Titles that a series was stored with have had their decision.
     if indices and not (catalog.header_row in catalog.changed or catalog.has_source(source)):
-        doubtful_words = _list_unexplained_words(titles, catalog)
+        words = split_words(" ".join(list_title_phrases(titles))) if has_other_quantity else []
+        doubtful_words = [x for x in words if "other_quantity" in parse_label(x).classes]
+        doubtful_words += _list_unexplained_words(titles, catalog)
         open_indices |= {*indices} if has_other_quantity or doubtful_words else set()
     open_keys = [keys[index] for index in sorted(open_indices)]
     is_required = bool(open_keys) and not options.series_names

@@ -58,8 +58,8 @@ _IDENTIFIER = (
 )
 # Only what certainly is a date, time, period or total. Every other number is kept.
 _VARIABLE_PARTS = (
-    rf"(?<!\d){_YEAR}[-./]{_MONTH_NUMBER}[-./]{_DAY}([t_]\d\d(:?\d\d){{0,2}}(\.\d+)?z?)?(?!\d)",
-    rf"(?<!\d){_YEAR}[-./](0[1-9]|1[0-2])(?!\d)",
+    rf"(?<!\d){_YEAR}[-./_]{_MONTH_NUMBER}[-./_]{_DAY}([t_]\d\d(:?\d\d){{0,2}}(\.\d+)?z?)?(?!\d)",
+    rf"(?<!\d){_YEAR}[-./_](0[1-9]|1[0-2])(?!\d)",
     rf"(?<!\d){_COMPACT_DATE}([t_-]\d{{4}}(\d\d)?z?|[-_ ]{{1,3}}{_COMPACT_DATE})(?!\d)",
     rf"(?<!\d){_DAY}[-./]{_DAY}[-./]({_YEAR}|\d\d)(?!\d)",
     rf"(?<!\d){_MONTH_NUMBER}[-./]{_YEAR}(?!\d)",
@@ -124,7 +124,7 @@ def _may_name_meter(match: re.Match[str]) -> bool:
     if part[-1].isdigit() and _POWER.search(part + re.sub(r"^(;? ?\w+\b).*|.*", r"\1", after)):
         return not _STATISTIC.search(before + part)
     # So is a part of a longer code, such as `2024-01-123`, `10.1.1.20` or `00:11:22:33`.
-    if (separator := re.search(r"\d([-.:])\d+$", part)) and not re.search(_FULL_DATE, part):
+    if (separator := re.search(r"\d([-.:_])\d+$", part)) and not re.search(_FULL_DATE, part):
         mark = re.escape(separator[1])
         is_continued = re.match(rf"{mark}\d", after) or re.search(rf"\d{mark}$", before)
         if is_continued and not re.match(rf"-{_YEAR}\b", after):
