@@ -9,7 +9,7 @@ Cases `old_attestation_frees_running_shift`, `slower_clock_accepts_refused_id` a
   No line limit may depend on clocks, so a restored declaration is also dated to before the rebuild's first report, however far ahead it was.
 - **Failed attempt.** Adding the tolerance to the old group's time dated terminations 0.1 s into the future with equal clocks, which three tests showed.
 - **Cost.** New IDs wait for as long as the new clocks are behind. Events until then have the old group's time. With equal clocks no lead is sent, except one on each stream after a recovery.
-- **Limits.** A bound that is over 30 s ahead of the new clocks is ignored, so that a region which was ahead can be rebuilt. A step of the old clock reaches the peers after about half a second.
+- **Limits.** A bound that is over 30 s ahead of the new clocks is ignored, so that a region which was ahead can be rebuilt. A step of the old clock reaches the peers after about half a second, which [also held for its start](cursor-precedes-first-lead.md).
 - **Test.** `tests/reservations/simulation/region_loss/test_slower_clocks.py`, and `test_restored_attestation_covers_no_revocation_that_was_restored_before_it`
 
 | Option (only considered) | Assessment |

@@ -89,7 +89,7 @@ class RegionLeader:
         self._slow_requests = SlowRequestLog(path.state, path.registers)
         self.status = status = LogStatus(machine, raft, host, peers, path.registers)
         self.commands = commands = CommandQueue(raft, path.registers)
-        lead_monitor = LeadMonitor(machine, status, commands)
+        self.lead_monitor = lead_monitor = LeadMonitor(machine, status, peers, commands)
         self._peer_clocks = PeerClocks(machine.region, raft, peers, lead_monitor.record_peer_times)
         self.commit_records = CommitRecords(raft, machine, path.registers)
         self.cold_start = ColdStart(machine, peers, commands.submit_command)

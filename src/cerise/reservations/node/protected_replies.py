@@ -18,6 +18,7 @@ _UNPROTECTED_MESSAGE = (
     "repeat the call once the other regions are reachable"
 )
 _UNDECIDED_MESSAGE = "a shift of the exported period awaits its votes; repeat the export"
+_UNSTORED_LEAD_MESSAGE = "no other region has stored the new leader's time yet; repeat the call"
 
 
 def wait_for_protection(
@@ -70,16 +71,21 @@ def add_protected_query(
         else:
             reply(result)
 
-    def start_query(is_decided: bool) -> None:
-        if is_decided:
+    def start_query(timeout_message: str, is_ready: bool) -> None:
+        if is_ready:
             leader.queries.add_query(caller, create_checked_job, handle_result)
         else:
-            reply(UnavailableError(_UNDECIDED_MESSAGE))
+            reply(UnavailableError(timeout_message))
 
     checks: list[Callable[[], bool]] = []
     is_export = not isinstance(call, control.ListShifts | control.ReadEvents)
     if is_export and not call.cursor:
         is_decided = create_decision_check(machine, create_selection(machine, call.filter))
-        wait_for_protection(leader, is_decided, _MAX_QUERY_TICK_COUNT, start_query)
+        start = partial(start_query, _UNDECIDED_MESSAGE)
+        wait_for_protection(leader, is_decided, _MAX_QUERY_TICK_COUNT, start)
+    elif isinstance(call, control.ReadEvents):
+        is_ready = leader.lead_monitor.permits_cursors
+        start = partial(start_query, _UNSTORED_LEAD_MESSAGE)
+        wait_for_protection(leader, is_ready, _MAX_QUERY_TICK_COUNT, start)
     else:
-        start_query(is_decided=True)
+        leader.queries.add_query(caller, create_checked_job, handle_result)

@@ -3,15 +3,19 @@
 import numpy as np
 import pytest
 
+from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.control import ReadEvents
 from cerise.protocol.records import SHIFT_DTYPE
+from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.region_loss.deployment import DiskCopy
 from tests.reservations.simulation.region_loss.scenario import RegionLossScenario
 from tests.reservations.simulation.region_loss.test_replaced_groups import _send_request
 from tests.reservations.simulation.region_loss.workload import LIMIT_KW, SPARE_INTERVAL
 from tests.reservations.simulation.test_line_changes import call_leader
+from tests.reservations.simulation.test_simulation import isolate_region
 from tests.reservations.support import CENTRAL, CHAIN, NORTH, change_fields
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 # In ms: the offsets of north's old machines, of its new ones, and of the other regions'.
 OFFSETS = [(9000, -9000, 0), (0, -9000, 0), (9000, 0, -9000), (0, 0, 9000), (0, 0, 0)]
@@ -88,3 +92,64 @@ def test_recovery_continues_after_the_time_of_the_old_group(
     # The peers' clocks delay nothing.
     assert run.simulation.now - rebuilt_seconds < (old_offset_ms - new_offset_ms) / 1000 + 1
     assert send_request(run, 1, new_offset_ms)[1] == Status.ACCEPTED
+
+
+@pytest.mark.parametrize("start", ["first_start", "restart", "recovery"])
+def test_cursor_from_a_region_whose_time_was_just_set_skips_no_event(start):
+    run = RegionLossScenario(0, CHAIN)
+    group = run.deployment.groups[NORTH]
+    if start != "first_start":
+        run.wait_until_serving()
+        run.simulation.run_for(1.2)
+    if start == "recovery":
+        replace_north(run, 9000)
+        wait_until_rebuilt(run)
+    else:
+        set_clocks(group, 9000)
+        for node in group.nodes if start == "restart" else ():
+            node.restart()
+        run.wait_until_serving()
+    cursor = call_leader(run.deployment, ReadEvents(), region=NORTH).next_cursor
+
+    replace_north(run, -9000)
+    wait_until_rebuilt(run)
+    run.wait_until_serving()
+
+    assert send_request(run, 1, -9000)[1] == Status.ACCEPTED
+    page = call_leader(run.deployment, ReadEvents(cursor=cursor), region=NORTH)
+    assert np.frombuffer(page.rows, SHIFT_DTYPE)["status"].tolist() == [Status.ACCEPTED]
+
+
+def test_new_leader_of_an_isolated_region_serves_events_after_a_second():
+    grid = SimulatedGrid(0)
+    isolate_region(grid, NORTH)
+    grid.groups[NORTH].get_leader().crash()
+    grid.simulation.run_until(grid.groups[NORTH].get_leader)
+
+    assert isinstance(call_leader(grid, ReadEvents(), region=NORTH), UnavailableError)
+    assert call_leader(grid, ReadEvents(), region=NORTH).next_cursor > 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a lease does not await the first lead's receipt"
+)
+def test_refusal_by_a_region_whose_time_was_just_set_stays_final():
+    run = start_run(0, 0)
+    blocker, status = send_request(run, LIMIT_KW, 0)
+    assert status == Status.ACCEPTED
+    set_clocks(run.deployment.groups[NORTH], 9000)
+    for node in run.deployment.groups[NORTH].nodes:
+        node.restart()
+    run.wait_until_serving()
+    refused, status = send_request(run, 1, 9000)
+    assert status == Status.REFUSED
+
+    replace_north(run, -9000)
+    wait_until_rebuilt(run)
+    run.wait_until_serving()
+    gateway = run.deployment.gateways[NORTH][0]
+    blocker.request = change_fields(blocker.request, kind=Kind.CANCEL)
+    assert _send_request(run, gateway, blocker) == Status.CANCELLING
+
+    with check_required_behavior():
+        assert _send_request(run, gateway, refused) != Status.ACCEPTED
