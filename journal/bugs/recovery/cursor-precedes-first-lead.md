@@ -13,5 +13,5 @@ Found by an independent tester (a model), in one of eleven runs of `recovered_fe
 - **Still open.** A refusal by the region's own line has the same cause, now for about 0.1 s: if the region is lost then, and recovered on slower clocks, a repetition of that ID is decided again.
   Sending leads during a cold start was tried. It kept the refusal in two of three restarts, and in none of three first starts, because a reading can arrive after the lease.
   Withholding the lease until a peer has the lead was only considered: it would lengthen every failover by those exchanges.
-- **Test.** In `tests/reservations/simulation/region_loss/test_slower_clocks.py`, `test_cursor_from_a_region_whose_time_was_just_set_skips_no_event`, whose three cases fail without the fix.
+- **Test.** In `tests/reservations/simulation/region_loss/test_slower_clocks.py`, `test_cursor_from_a_region_whose_time_was_just_set_skips_no_event`, whose three cases fail without the fix. Each start passed on 12 seeds, and three runs on real processes, lost 0.3 s after their start, skipped nothing.
   The expected failure is `test_refusal_by_a_region_whose_time_was_just_set_stays_final`.

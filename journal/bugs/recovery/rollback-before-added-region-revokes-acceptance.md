@@ -10,7 +10,6 @@
 - **Fix.** `Recovery.version_5_region_count` is the number of regions in the first configuration of version 6 that follows one of version 5, and 0 in a log that began later. Only those regions' limits are required.
   The peers now come from the manifest, and all count while the configuration is still of version 5. Snapshots have the number as a further element, which release 0.5.0 ignores. It changes no entry's result.
 - **Failed attempt.** The tester left out the regions from `cold_region_count` on, which still revoked 6 shifts. Each restart of the halted group begins another cold start, which counts the added region.
-- **Considered only.** Unconfirming the lines of an exact rebuild needs a new rule for replicas, so it could not help under version 6, where every upgraded log converts. It would also derive decisions from a lost log of version 5, whose refusals no peer need have.
-- **Remaining cost.** For a snapshot of release 0.5.0, the number is that of the regions in its configuration. A recovery is still inexact if one of the counted regions has joined since, and the recovered copy is from before its first message.
+- **Incomplete.** Upgraded logs [still had the bug](survivor-recovery-revokes-acceptance.md), if a counted region had not been heard.
 - **Test.** In `tests/reservations/simulation/test_rollback.py`, `test_rollback_before_an_added_region_keeps_acceptances` and `test_lost_version_5_limit_that_only_an_added_region_saw_is_unconfirmed`. Both fail without the fix, and passed on 60 seeds with it.
   On real processes, two runs of the case kept all of about 10,000 acceptances, and `window_rollback_raises_limit` still ends with `line_unconfirmed`.

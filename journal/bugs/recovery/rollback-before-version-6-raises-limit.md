@@ -12,6 +12,6 @@ from older copies of its disks. `cerise region recover` named no unconfirmed lin
   a way to halt without an entry. Requiring the limits of only one peer would miss a change whose marker had not reached that peer.
 - **Cost.** Such a recovery needs `cerise line confirm`, even if the peers had every change (the case's control). It revokes every shift in doubt with `region_recovered`, as each recovery under version 5 did.
   That includes shifts whose sites were told `accepted` just before the loss, and whose commit had reached no other region. This entry first named only undecided ones.
-  The first fix also charged that cost to [copies of later versions](rollback-before-added-region-revokes-acceptance.md).
+  The first fix also charged that cost to [copies of later versions](rollback-before-added-region-revokes-acceptance.md). [From version 7](survivor-recovery-revokes-acceptance.md), only the confirmation remains.
 - **Test.** `test_rollback_before_version_6_leaves_lines_unconfirmed` in `tests/reservations/simulation/test_rollback.py`. Without the fix, all 8 of its cases accept 300 MW.
   The two tests after it check that other recoveries need no confirmation.

@@ -3,7 +3,7 @@
 from functools import partial
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from cerise.config.alliance import Node, Role
 from cerise.errors import UnavailableError
@@ -12,6 +12,8 @@ from cerise.protocol.control import ListLines, ReadTotals, ScanShifts, SetLimit
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.metrics import describe_replica
+from cerise.reservations.state import snapshotter
+from cerise.reservations.state.snapshots import Image, create_image
 from tests.reservations.simulation.clients import Gateway
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.nodes import SimulatedReplica
@@ -258,10 +260,11 @@ def test_revocations_are_incomplete_from_a_rollback_until_the_rebuild_ends(
     check_exports(grid)
 
 
-def upgrade_with_rollback(grid, disks):
-    """Stop every node, activate version 6, and start north from `disks`."""
+def upgrade_with_rollback(grid, disks, version=6):
+    """Stop every node, activate `version`, and start north from `disks`."""
     others = [node for each in (CENTRAL, SOUTH) for node in grid.groups[each].nodes]
-    grid.alliance = replace(grid.alliance, active_version=6, revision=grid.alliance.revision + 1)
+    revision = grid.alliance.revision + 1
+    grid.alliance = replace(grid.alliance, active_version=version, revision=revision)
     for node in others:
         node.restart()
     roll_back_north(grid, disks)
@@ -271,6 +274,10 @@ def recover_north(grid):
     """Recover north from its leader's disk, and resume the regions that await that."""
     survivor = grid.groups[NORTH].get_leader()
     grid.force_recovery(NORTH, survivor, survivor.copy_disk())
+    resume_peers(grid)
+
+
+def resume_peers(grid):
     grid.simulation.run_for(3)
     for region in (CENTRAL, SOUTH):
         leader = grid.groups[region].get_leader()
@@ -342,15 +349,32 @@ def install_alliance(grid, alliance, regions):
         node.application.update_alliance(alliance)
 
 
-def add_south(grid):
+def add_south(grid, is_reachable=True):
     """Add a third region to a grid of north and central."""
     topology, revision = create_alliance(CHAIN), grid.alliance.revision + 1
     alliance = replace(topology, revision=revision, active_version=grid.alliance.active_version)
     create_replica = partial(SimulatedReplica, grid, SOUTH)
     grid.groups.append(grid.simulation.add_group("region2", 3, create_replica))
     grid.gateways.append([Gateway(grid, SOUTH, index) for index in range(2)])
+    if not is_reachable:
+        partition_north(grid, SOUTH)
     install_alliance(grid, alliance, (NORTH, CENTRAL))
     grid.simulation.run_for(3)
+
+
+def take_snapshots(grid):
+    for node in grid.groups[NORTH].nodes:
+        node.application._snapshotter.start_snapshot(node.application.applied_index, 0)
+    grid.simulation.run_for(1)
+
+
+def omit_version_5_region_count(monkeypatch):
+    """Write snapshots that decode like those of release 0.5.0."""
+
+    def create_old_image(machine):
+        return Image(*astuple(create_image(machine))[:-1])
+
+    monkeypatch.setattr(snapshotter, "create_image", create_old_image)
 
 
 def accept_shift_in_doubt(grid):
@@ -362,6 +386,18 @@ def accept_shift_in_doubt(grid):
     grid.simulation.run_until(lambda: shift.last_status == Status.ACCEPTED)
     assert grid.get_machine(CENTRAL).store.live_rows["status"].tolist() == [Status.PENDING]
     return shift
+
+
+def check_acceptance(grid, shift):
+    grid.submit(shift, Kind.LOOKUP)
+    grid.simulation.run_until(lambda: not any(x.unanswered for x in grid.gateways[NORTH]))
+    assert shift.statuses == {Status.ACCEPTED}
+
+
+def check_recovery_was_exact(grid, shift):
+    check_acceptance(grid, shift)
+    assert not grid.get_machine(NORTH).lines.is_unconfirmed(NORTH_TO_CENTRAL)
+    check_exports(grid)
 
 
 @pytest.mark.parametrize(("first_version", "active_version"), [(7, 7), (6, 6), (5, 7)])
@@ -376,18 +412,12 @@ def test_rollback_before_an_added_region_keeps_acceptances(first_version, active
     record_exports_before_rollback(grid)
     roll_back_north(grid, disks)
     # The recovery then starts from a snapshot that knows south, and lacks its limits.
-    for node in grid.groups[NORTH].nodes:
-        node.application._snapshotter.start_snapshot(node.application.applied_index, 0)
-    grid.simulation.run_for(1)
+    take_snapshots(grid)
     roll_back_north(grid, copy_disks(grid))
 
     recover_north(grid)
-    grid.submit(shift, Kind.LOOKUP)
-    grid.simulation.run_for(1)
 
-    assert shift.statuses == {Status.ACCEPTED}
-    assert not grid.get_machine(NORTH).lines.is_unconfirmed(NORTH_TO_CENTRAL)
-    check_exports(grid)
+    check_recovery_was_exact(grid, shift)
 
 
 @pytest.mark.parametrize("has_old_manifest", [False, True])
@@ -415,3 +445,82 @@ def test_lost_version_5_limit_that_only_an_added_region_saw_is_unconfirmed(has_o
     grid.simulation.run_for(1)
 
     assert (shift.last_status, shift.last_reason) == (Status.REFUSED, Reason.LINE_UNCONFIRMED)
+
+
+@pytest.mark.parametrize("origin", ["version_7", "release_0.5.0", "version_5"])
+def test_recovery_before_a_joined_region_was_heard_keeps_acceptances(monkeypatch, origin):
+    """Case `survivor_recovery_revokes_acceptance`."""
+    version = {"version_7": 7, "release_0.5.0": 6, "version_5": 5}[origin]
+    grid = SimulatedGrid(0, lines=CHAIN[:1], active_version=version)
+    add_south(grid, is_reachable=False)
+    if origin == "release_0.5.0":
+        omit_version_5_region_count(monkeypatch)
+        take_snapshots(grid)
+    elif origin == "version_5":
+        upgrade_with_rollback(grid, copy_disks(grid))
+        leader = grid.groups[NORTH].get_leader()
+        leader.call_later(0, leader.application.leader.cold_start.confirm_log)
+        grid.simulation.run_for(1)
+    survivor = next(node for node in grid.groups[NORTH].nodes if not node.raft.is_leader)
+    disk = survivor.copy_disk()
+    shift = accept_shift_in_doubt(grid)
+
+    grid.force_recovery(NORTH, survivor, disk)
+    grid.simulation.network.heal()
+    resume_peers(grid)
+
+    check_recovery_was_exact(grid, shift)
+
+
+def test_second_loss_in_a_rebuild_from_a_version_5_backup_keeps_acceptances():
+    grid = SimulatedGrid(0, lines=TRIANGLE, active_version=5)
+    survivor = grid.groups[NORTH].nodes[0]
+    disk = survivor.copy_disk()
+    install_alliance(grid, replace(grid.alliance, revision=2, active_version=7), range(3))
+    grid.simulation.run_for(2)
+    shift = accept_shift_in_doubt(grid)
+    partition_north(grid, SOUTH)
+    grid.force_recovery(NORTH, survivor, disk)
+    grid.simulation.run_for(3)
+    assert grid.get_machine(NORTH).get_register("rebuilding_mask") != 0
+
+    grid.simulation.call_later(1, grid.simulation.network.heal)
+    recover_north(grid)
+
+    check_recovery_was_exact(grid, shift)
+
+
+def test_rollback_before_version_6_is_found_in_a_snapshot_of_release_0_5_0(monkeypatch):
+    grid = SimulatedGrid(0, lines=TRIANGLE, active_version=5)
+    disks = copy_disks(grid)
+    set_limit(grid, NORTH_TO_SOUTH, 100_000)
+    upgrade_with_rollback(grid, disks)
+    omit_version_5_region_count(monkeypatch)
+    take_snapshots(grid)
+
+    recover_north(grid)
+
+    assert grid.get_machine(NORTH).lines.is_unconfirmed(NORTH_TO_SOUTH)
+
+
+@pytest.mark.parametrize("is_upgraded_before", [False, True])
+def test_version_5_copy_under_version_7_keeps_acceptances_and_exceeds_no_limit(is_upgraded_before):
+    grid = SimulatedGrid(0, lines=TRIANGLE, active_version=5)
+    disks = copy_disks(grid)
+    set_limit(grid, NORTH_TO_SOUTH, 100_000)
+    if is_upgraded_before:
+        upgrade_with_rollback(grid, copy_disks(grid), 7)
+    shift = accept_shift_in_doubt(grid)
+    record_exports_before_rollback(grid)
+    upgrade_with_rollback(grid, disks, 7)
+
+    recover_north(grid)
+
+    # As in any recovery, a hold of version 5 does not show how its shift was decided.
+    if is_upgraded_before:
+        check_acceptance(grid, shift)
+    excess = grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.simulation.run_for(1)
+    assert (excess.last_status, excess.last_reason) == (Status.REFUSED, Reason.LINE_UNCONFIRMED)
+    for region in (CENTRAL, SOUTH):
+        assert grid.get_machine(region).line_replication.copies[NORTH].unconfirmed_epoch > 0

@@ -68,7 +68,7 @@ class LogStatus:
         """Until its first batch, a recovered region's state does not show the recovery."""
         return self._machine.streams.get_own_epoch() < self._raft.epoch
 
-    def is_inexact_rebuild_due(self) -> bool:
+    def may_lack_line_changes(self) -> bool:
         """Return whether the recovered copy may lack line changes that no peer has stored.
 
         A log treats its settings as replicated from its first entry of cluster version 6, also if

@@ -1,6 +1,7 @@
 """Proposes the entries that the `propose` stage leaves to Python."""
 
 from cerise.config.alliance import Alliance
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.native.buffers import create_sparse_array
 from cerise.native.stages import NEEDS_PYTHON
 from cerise.protocol.control import LimitSetting
@@ -12,7 +13,8 @@ from cerise.reservations.leader.commands import CommandQueue
 from cerise.reservations.leader.log_status import LogStatus
 from cerise.reservations.leader.request_path import RequestPath
 from cerise.reservations.leader.stages import proposal
-from cerise.reservations.state.batch import Configuration, create_configuration
+from cerise.reservations.recovery.phases import UNCONFIRM_KIND
+from cerise.reservations.state.batch import Configuration, LeaderCommand, create_configuration
 from cerise.reservations.state.entry_codec import finish_entry
 from cerise.reservations.state.state_machine import StateMachine
 
@@ -79,8 +81,14 @@ class Proposer:
         if has_limit and (command := self._path.unload_curtailment()):
             # Its keys would follow the limit, under which they may no longer be victims.
             self._scans.return_curtailment(command)
-        # A rebuild is inexact if its first entry precedes the configuration that has its epoch.
-        has_configuration = is_outdated and not self._status.is_inexact_rebuild_due()
+        has_configuration = is_outdated
+        if self._status.may_lack_line_changes():
+            if applies_version_7_rules(self._registers.entry_version):
+                rare_commands = [*rare_commands, LeaderCommand(UNCONFIRM_KIND, 0, memoryview(b""))]
+            else:
+                # Only an inexact rebuild leaves the lines unconfirmed. It is one if its first entry
+                # precedes the configuration that has its epoch.
+                has_configuration = False
         return finish_entry(
             entry,
             configuration=self._configuration if has_configuration else None,

@@ -51,6 +51,8 @@ from cerise.reservations.table.layout import State
 from cerise.reservations.table.shifts import CONFIRMATION_BIT
 from cerise.reservations.transitions.protection import void_sequences
 
+# From cluster version 7, the kind of a command that leaves the lines of a rebuild unconfirmed.
+UNCONFIRM_KIND = 254
 # An acceptance, its termination and the termination of its replaced shift, each with an OPTIONS
 # message.
 _OPERATIONS_PER_DECISION = 6
@@ -124,8 +126,8 @@ class Recovery:
         self.accepted_shifts: Records = np.empty(0, BOOKING_DTYPE)
         # During a cold start, how many regions the log knew when it began. Otherwise 0.
         self.cold_region_count = 0
-        # No region from this index on can have seen an entry of cluster version 5 of this log.
-        # Only a leader reads it, and a replica that has loaded an old snapshot overestimates it.
+        # No region from this index on can have seen an entry of cluster version 5 that this log
+        # lacks. Only a leader reads it, since an old snapshot gives a replica only an estimate.
         self.version_5_region_count = 0
         # The state before the messages of the current entry.
         self._was_rebuilding = self._was_restoring = self._was_exact = False
@@ -181,6 +183,10 @@ class Recovery:
             rows = machine.store.live_rows
             is_own = (rows["source"] == machine.region) & (rows["status"] == Status.PENDING)
             rows["awaited_mask"][is_own & (rows["awaited_mask"] != 0)] |= CONFIRMATION_BIT
+
+    def confirm_log(self) -> None:
+        """Apply a CONFIRM_LOG, which ends the cold start."""
+        self.cold_region_count = self.version_5_region_count = 0
 
     def permits_command(self, kind: int) -> bool:
         """Return False for a command that would end a shift by incomplete records."""
@@ -277,6 +283,8 @@ class Recovery:
             is_prefix = registers["unverified_timestamp"] == 0
             is_in_manifest = len(epochs) > 0 and epochs[region] == epoch
             registers["is_rebuild_exact"] = is_prefix and is_in_manifest
+            if registers["is_rebuild_exact"]:
+                self.version_5_region_count = 0
             registers["was_halted"] = region in streams.halted_regions
             self._record_origin(previous["timestamp"].item())
         streams.set_epoch(region, epoch)

@@ -89,8 +89,8 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     sink_counters: list[int] = []
     # From version 7.
     uncounted_counters: list[int] = []
-    # Releases before 0.6.0 omit it. The configuration then lowers it to the regions that it knows.
-    version_5_region_count: int = MAX_REGION_COUNT
+    # Releases before 0.6.0 omit it.
+    version_5_region_count: int | None = None
 
 
 def create_image(machine: StateMachine) -> Image:
@@ -194,7 +194,7 @@ def restore_machine(
         machine.line_replication.load_image(image.lines)
     for change, excess in image.refused_limits:
         lines.refused_limits.add_refusal(change, excess)
-    machine.recovery.version_5_region_count = image.version_5_region_count
+    machine.recovery.version_5_region_count = _get_version_5_region_count(image)
     machine.apply_configuration(image.configuration)
     lines.add_sinks(image.sink_counters)
     machine.recovery.cold_region_count = image.cold_region_count
@@ -227,6 +227,14 @@ def restore_machine(
     machine.store = ShiftStore(open_rows, file_set)
     machine.refresh_arrays()
     return machine
+
+
+def _get_version_5_region_count(image: Image) -> int:
+    """Trust an earlier release's log if it served. Its configuration lowers the other result."""
+    if image.version_5_region_count is not None:
+        return image.version_5_region_count
+    is_halted = any(stream.is_halted for stream in image.streams)
+    return MAX_REGION_COUNT if is_halted or image.cold_region_count else 0
 
 
 def _open_files(image: Image, storage: FileStorage, times: StoreTimes) -> FileSet:

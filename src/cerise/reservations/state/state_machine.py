@@ -73,7 +73,7 @@ from cerise.reservations.records import (
 )
 from cerise.reservations.recovery import watermarks
 from cerise.reservations.recovery.markers import send_change_markers
-from cerise.reservations.recovery.phases import Recovery
+from cerise.reservations.recovery.phases import UNCONFIRM_KIND, Recovery
 from cerise.reservations.recovery.rebuilding import send_messages
 from cerise.reservations.state.batch import (
     READ_TIMESTAMP_SIZE,
@@ -535,7 +535,9 @@ class StateMachine:
         elif command.kind == Kind.PROBE_STREAMS:
             send_change_markers(self.arrays)
         elif command.kind == Kind.CONFIRM_LOG:
-            self.recovery.cold_region_count = 0
+            self.recovery.confirm_log()
+        elif command.kind == UNCONFIRM_KIND:
+            self.lines.unconfirm_directions()
         elif command.kind == Kind.DEFER_RECOUNTS:
             self._set_register("defers_recounts", 1)
         elif command.kind == Kind.PAIR_SHIFTS:
