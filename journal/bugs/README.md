@@ -223,6 +223,8 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [A rolled-back region stayed in its cold start if its leader failed while reading its outbox](recovery/leader-change-hides-rollback.md)
 - [A rollback in the maintenance window lost an `applied` limit, and the line reopened](recovery/rollback-before-version-6-raises-limit.md)
 - [A rollback to a copy from before an added region revoked `accepted` shifts](recovery/rollback-before-added-region-revokes-acceptance.md)
+- [A recovery from a surviving disk revoked `accepted` shifts](recovery/survivor-recovery-revokes-acceptance.md)
+- [An event cursor from a region's first half second skipped events after its recovery](recovery/cursor-precedes-first-lead.md)
 
 ## Clocks
 
