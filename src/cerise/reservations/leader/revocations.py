@@ -1,4 +1,4 @@
-"""Goes through the unacknowledged revocations at a fixed pace, however many there are."""
+"""Goes through the unacknowledged revocations at a bounded pace, however many there are."""
 
 from collections import deque
 from itertools import pairwise
@@ -20,6 +20,11 @@ from cerise.reservations.table.residency import refresh_rows
 from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
 
 ROWS_PER_TICK = 512
+# A gateway cannot take a curtailment, a replay and the rated load at once. The gateways of a new
+# leader lack only the latest rows, so after this many their replay yields to new revocations.
+_URGENT_ROW_COUNT = 2**17
+_MIN_ROWS_PER_TICK = 64
+_GROWTH_TICK_COUNT = 16
 # A gateway has usually missed only the latest revocations, so a replay has bands of these ages.
 _BAND_AGES_MS = [1 << exponent for exponent in range(8, 20)]
 _ALL_GATEWAYS_MASK = -1
@@ -54,11 +59,11 @@ class _Scan:
     def is_finished(self) -> bool:
         return self._next_key is None and len(self._rows) == 0
 
-    def take_rows(self) -> Records:
-        """Return the next revocations, possibly none, as they are now."""
+    def take_rows(self, max_count: int) -> Records:
+        """Return up to `max_count` of the next revocations, possibly none, as they are now."""
         if len(self._rows) == 0 and self._next_key is not None and not self._is_reading:
             self._start_read(self._next_key)
-        rows, self._rows = self._rows[:ROWS_PER_TICK], self._rows[ROWS_PER_TICK:]
+        rows, self._rows = self._rows[:max_count], self._rows[max_count:]
         if not refresh_rows(self._machine.table, rows, self._read_timestamp):
             self._rows, self._next_key = _NO_ROWS, get_key(rows[0])
             return _NO_ROWS
@@ -81,8 +86,13 @@ class _Scan:
 class _Replay:
     """Sends all of them to some gateways, the latest revocations first."""
 
-    def __init__(self, machine: StateMachine, host: ReplicaHost, gateway_indexes: set[int]) -> None:
+    def __init__(
+        self, machine: StateMachine, host: ReplicaHost, gateway_indexes: set[int], may_yield: bool
+    ) -> None:
         self.gateway_indexes = gateway_indexes
+        self._machine = machine
+        self._urgent_count = _URGENT_ROW_COUNT if may_yield else MAX_INTEGER
+        self._open_counts: deque[int] = deque(maxlen=_GROWTH_TICK_COUNT + 1)
         timestamp = machine.get_register("timestamp")
         ages_ms = _BAND_AGES_MS if machine.get_register("open_count") > ROWS_PER_TICK else []
         bounds = [timestamp - (age_ms << TIMESTAMP_COUNTER_BITS) for age_ms in ages_ms]
@@ -90,6 +100,17 @@ class _Replay:
             _Scan(machine, host, Selection(after_timestamp=after, last_timestamp=last))
             for last, after in pairwise([MAX_INTEGER, *bounds, ANY])
         )
+
+    def take_rows(self) -> Records:
+        """Call once a tick."""
+        counts, max_count = self._open_counts, ROWS_PER_TICK
+        counts.append(self._machine.get_register("open_count"))
+        if self._urgent_count <= 0:
+            growth_count = max(counts[-1] - counts[0], 0) // _GROWTH_TICK_COUNT
+            max_count = max(max_count - growth_count, _MIN_ROWS_PER_TICK)
+        rows = self.scans[0].take_rows(max_count)
+        self._urgent_count -= len(rows)
+        return rows
 
 
 class Revocations:
@@ -104,6 +125,7 @@ class Revocations:
         self._checked_interval = -1
         self._is_rebuilding = machine.get_register("rebuilding_mask") != 0
         self._is_complete, self._reset_payload = True, b""
+        self._is_first_tick = True
 
     @property
     def is_scanning(self) -> bool:
@@ -137,15 +159,16 @@ class Revocations:
             self._is_complete, self._reset_payload = is_complete, reset_payload
             self.synchronize_gateways(_ALL_GATEWAYS_MASK)
         self._replays = [each for each in self._replays if each.gateway_indexes]
-        if self._waiting_gateway_indexes:
-            self._replays.append(_Replay(self._machine, self._host, self._waiting_gateway_indexes))
+        if indexes := self._waiting_gateway_indexes:
+            self._replays.append(_Replay(self._machine, self._host, indexes, self._is_first_tick))
             self._waiting_gateway_indexes = set()
             self._send_frame(self._replays[-1], FrameKind.RESET_REVOCATIONS, reset_payload)
+        self._is_first_tick = False
         for replay in list(self._replays):
             self._advance_replay(replay)
 
     def _advance_replay(self, replay: _Replay) -> None:
-        rows = replay.scans[0].take_rows()
+        rows = replay.take_rows()
         if self._is_rebuilding:
             # See `is_revocation_withheld`.
             rows = rows.compress(rows["reason"] != Reason.REPLACED)
@@ -172,7 +195,7 @@ class Revocations:
             min_id_time_ms = compute_unexpirable_id_time_ms(self._machine.registers) + 1
             selection = Selection(min_id_time_ms, end_interval=interval)
             self._expiry = _Scan(self._machine, self._host, selection)
-        rows = self._expiry.take_rows()
+        rows = self._expiry.take_rows(ROWS_PER_TICK)
         if self._expiry.is_finished:
             self._expiry = None
         return rows.compress(rows["start_interval"] + rows["interval_count"] <= interval)
