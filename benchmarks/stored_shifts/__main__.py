@@ -101,6 +101,10 @@ class Result(NamedTuple):
     error: str | None
 
 
+def _get_topology_text(arguments: argparse.Namespace) -> str:
+    return administration.insert_standby(TOPOLOGY) if arguments.standby else TOPOLOGY
+
+
 def select_operations(arguments: list[str]) -> list[tuple[str, Operation]]:
     operations = {name: each for group in GROUPS.values() for name, each in group.items()}
     selected = []
@@ -173,7 +177,8 @@ def measure_operations(
     # No retention deletes these.
     sample = sample.compress(sample["start_interval"] > time.time() / INTERVAL_SECONDS)
     os.sync()
-    run = Run(cluster, load.start_load(), sample, arguments.seconds, server_cores, TOPOLOGY)
+    topology_text = _get_topology_text(arguments)
+    run = Run(cluster, load.start_load(), sample, arguments.seconds, server_cores, topology_text)
     store_mb, steal_seconds = run.measure_store_mb(run.find_leader()), read_steal_seconds() or 0
     time.sleep(_WARM_UP_SECONDS)
     results = []
@@ -220,6 +225,7 @@ def main() -> None:
     parser.add_argument("--busy-daemons", type=int, default=15, help="those that have thousands")
     parser.add_argument("--seconds", type=float, default=5, help="duration of open-ended steps")
     parser.add_argument("--cold", action="store_true", help="evict the store before each operation")
+    parser.add_argument("--standby", action="store_true", help="generate north with a standby")
     arguments = parser.parse_args()
     select_operations(arguments.operations)
     retain_freed_memory()
@@ -227,7 +233,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory_name, ExitStack() as stack:
         template = arguments.template or Path(directory_name, "template")
         if not (template / "sample.npy").exists():
-            initialize_cluster(template, parse_topology(TOPOLOGY))
+            initialize_cluster(template, parse_topology(_get_topology_text(arguments)))
             span_seconds = 86_400 * (arguments.days or 0) or arguments.shifts / HISTORY_RATE
             sample = generate_history(LocalCluster(template), arguments.shifts, span_seconds)
             np.save(template / "sample.npy", sample)

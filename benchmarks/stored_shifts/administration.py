@@ -171,10 +171,14 @@ def shorten_retention(run: Run) -> None:
     run.figures["deleted_mb"] = store_mb - run.measure_store_mb(name)
 
 
-def add_standby(run: Run) -> None:
-    """The standby's links have no delay."""
+def insert_standby(topology_text: str) -> str:
     north = 'name = "north",'
-    _apply_topology(run, run.topology_text.replace(north, f'{north} standby_region = "east",', 1))
+    return topology_text.replace(north, f'{north} standby_region = "east",', 1)
+
+
+def add_standby(run: Run) -> None:
+    """The standby's links have no delay, and the load's sites do not learn of its gateway."""
+    _apply_topology(run, insert_standby(run.topology_text))
     _start_and_compare(run, STANDBY, "north-gateway-standby")
 
 

@@ -115,7 +115,7 @@ def _install_snapshot(cluster: LocalCluster, region: ScriptedRegion) -> None:
     (directory / "index").mkdir()
     for _ in range(0, sum(file.info.record_count for file in files), _INDEXED_ROW_COUNT):
         indexer.update_indexes(files, region.machine.get_store_times())
-    for node in cluster.alliance.list_nodes(Role.REPLICA, region.index):
+    for node in cluster.alliance.list_nodes(Role.REPLICA, region.index, includes_standby=True):
         member = MemberDirectory(cluster.get_node_directory(node.name).raft_directory)
         member.create()
         # A new disk counts only while it is empty.
