@@ -59,8 +59,8 @@ The busy site's rows each have their own page, and its finished shifts in the sa
 
 ## What stands in the way
 
-- A flood of listings has little goodput. A call waits up to 2 s for its gateway's slot and then at the leader, neither knows that its caller has left, and a slow call is copied to the other gateway.
-  Serving the newest call first, and a deadline in the call, were only considered.
+- A flood of listings had little goodput, [until the gateway's queue changed](bugs/sites/listing-flood-has-no-goodput.md). The queries' threads now limit it.
+- A gateway's 4 µs of Python for each revocation [leave little reserve](bugs/gateways/replay-saturates-gateway.md) during a curtailment at the rated load.
 - A count takes 0.36 µs for each shift: 35% to read it, 38% to sort the rows and drop outdated copies, and 2% to add it. Only totals by route and operator, with their pairs, would avoid the scan.
 - A download under the rated load ran at 91 MB/s, against 320 between idle replicas. [Its window](snapshot-transfer.md) shrinks while the leader is busy; that was not traced here.
 - A download starts again if its source or its receiver restarts. After an election it continues.

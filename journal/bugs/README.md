@@ -225,6 +225,7 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [A rollback to a copy from before an added region revoked `accepted` shifts](recovery/rollback-before-added-region-revokes-acceptance.md)
 - [A recovery from a surviving disk revoked `accepted` shifts](recovery/survivor-recovery-revokes-acceptance.md)
 - [An event cursor from a region's first half second skipped events after its recovery](recovery/cursor-precedes-first-lead.md)
+- [Decisions were late after a promotion with 200 million shifts](recovery/late-decisions-after-promotion.md) (partly open)
 
 ## Clocks
 
@@ -337,6 +338,7 @@ One connection or site could use an unbounded share of the loop, the memory or t
 - [A gateway at its file limit lost its lease](gateways/file-limit-ends-gateway-lease.md)
 - [WATCH missed a cancellation whose response went to a lookup](gateways/watch-misses-change-after-lookup.md)
 - [One site's polls of its revocations still stalled both gateways](gateways/untimed-handlers-stall-gateways.md)
+- [A leader's crash during a large curtailment made decisions late](gateways/replay-saturates-gateway.md)
 
 ## The Python client
 
@@ -518,6 +520,7 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [Under load, a site's listing took up to ten steps](sites/listing-takes-many-steps.md)
 - [After a restart, each site's listing searched every file](sites/restart-loses-site-indexes.md)
 - [A fleet site that got `adopt_unmarked_shifts` left a revoked shift unacknowledged](sites/adoption-setting-needs-restart.md)
+- [While hundreds of sites listed without a pause, nearly all listings failed](sites/listing-flood-has-no-goodput.md)
 
 ## Importing history
 

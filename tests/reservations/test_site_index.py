@@ -1,5 +1,6 @@
 """A site's listing skips the files of other sites, also directly after a restart."""
 
+import shutil
 from unittest import mock
 
 import pytest
@@ -10,6 +11,7 @@ from cerise.reservations.store.sealed_file import SealedFile
 from cerise.reservations.store.view import StoreView
 from cerise.reservations.table.scanning import Selection
 from tests.reservations.test_row_search import Store
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 FILE_COUNT = 12
 
@@ -43,6 +45,19 @@ def test_restarted_replica_searches_only_the_files_of_the_site(store):
     store.restart()
 
     assert list_searched_files(store, 1004) == {5}
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a download has no site indexes")
+def test_replica_that_has_downloaded_its_store_searches_only_the_files_of_the_site(store):
+    # A snapshot names only the sealed files.
+    shutil.rmtree(store.storage.index_directory)
+    store.storage.index_directory.mkdir()
+    store.restart()
+
+    searched_files = list_searched_files(store, 1004)
+
+    with check_required_behavior():
+        assert searched_files == {5}
 
 
 @pytest.mark.parametrize("fault", ["truncation", "changed_byte", "other_file"])
