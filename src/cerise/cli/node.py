@@ -137,7 +137,7 @@ def force_recovery(directory: NodeDirectory, confirm: bool, discard_log: bool) -
     content = f"{position}, written at {last_time}" if report.last_time_ms else "has no entry"
     loss = (
         f"This disk {content}. The later records of rounds are lost, and so are the later "
-        "models, except for the latest one that the operators hold."
+        "models, except for the latest ones that the operators hold."
     )
     if discard_log:
         loss = (
