@@ -22,6 +22,7 @@ from cerise.protocol.codes import MAX_SINK_NUMBER, SINK_COUNTER_BASE
 from cerise.protocol.records import Records
 from cerise.protocol.sink_names import compute_check
 from cerise.reservations.state.audit_trail import get_interval
+from cerise.reservations.state.batch import Configuration
 from cerise.reservations.state.line_fragments import join_fragments, split_payload
 from cerise.reservations.state.line_settings import LineSettings, LineUpdate
 from cerise.reservations.state.lines import OwnedLines
@@ -141,6 +142,41 @@ class LineReplication:
         if self.receipts:
             update = self._lines.record_initial_limits(counters)
             self._send_payload(sorted(self.receipts), _Payload(update))
+
+    def confirm_new_counters(
+        self, counters: list[int], previous: Configuration, configuration: Configuration
+    ) -> None:
+        """Confirm those `counters` of `configuration` that no recovery can have affected.
+
+        A recovery's revision has every counter of the lost log, so a later one's are new. But an
+        interface may lack shifts for as long as one of its lines does.
+        """
+        lines, region = self._lines, self._region
+        epoch = previous.epochs[region] if previous.epochs else 0
+        if not 0 < lines.settings.unconfirmed_epoch <= epoch == configuration.epochs[region]:
+            return
+
+        # Until then, a peer that was recovered at the same time may not have updated its copy here.
+        are_own_confirmed = not any(
+            map(lines.is_unconfirmed, {*lines.initial_limits_kw} - {*counters})
+        )
+
+        def is_confirmed(direction: int) -> bool:
+            if direction >= len(previous.directions):
+                return True
+            if (owner := previous.directions[direction][0]) == region:
+                return not lines.is_unconfirmed(direction)
+            copy = self.copies.get(owner) if are_own_confirmed else None
+            return copy is not None and copy.is_confirmed(direction, copy.unconfirmed_epoch)
+
+        interfaces = configuration.list_interfaces(region)
+        confirmed = [
+            counter
+            for counter in counters
+            if counter not in interfaces or all(map(is_confirmed, interfaces[counter].directions))
+        ]
+        if confirmed:
+            lines.record_confirmations(confirmed)
 
     def restart_stream(self, peer: int) -> None:
         """Call right after a reset, so that a limit precedes the shifts that it has admitted."""

@@ -128,6 +128,10 @@ class LineSettings:
         steps = self.list_steps(direction, subject, interval, interval + 1)
         return steps[0].value if steps else default
 
+    def is_confirmed(self, direction: int, epoch: int) -> bool:
+        """Return whether `direction` has a confirmation of `epoch`. Epoch 0 needs none."""
+        return epoch == 0 or self.get_value(direction, CONFIRMATION_SUBJECT, 0, 0) >= epoch
+
     def take_version(self, epoch: int, timestamp: int) -> Version:
         """Return the version of the owner's next change."""
         self.version = max((epoch, timestamp), (self.version[0], self.version[1] + 1))

@@ -300,7 +300,7 @@ class OwnedLines:
         """Return whether the owned `direction` awaits a ConfirmLimits."""
         settings = self.settings
         epoch = settings.unconfirmed_epoch if self.is_replicated else self.get_recovery_epoch()
-        return epoch > 0 and settings.get_value(direction, CONFIRMATION_SUBJECT, 0, 0) < epoch
+        return not settings.is_confirmed(direction, epoch)
 
     def compute_utilization(self, direction: int) -> float:
         """Return the next hour's highest ratio of reserved power to a limit of at least 1 kW."""
@@ -650,6 +650,14 @@ class OwnedLines:
             self.settings.unconfirmed_epoch = epoch
             self.unsent_updates.append(LineUpdate(self.settings.version, unconfirmed_epoch=epoch))
             self.derive_ledger()
+
+    def record_confirmations(self, counters: list[int]) -> None:
+        """Confirm new `counters`, with the lowest version like their initial limits."""
+        step = Step(0, UNBOUNDED_INTERVAL, self.settings.unconfirmed_epoch, NO_VERSION)
+        functions = [(counter, CONFIRMATION_SUBJECT, [step]) for counter in counters]
+        self.settings.merge_update(update := LineUpdate(self.settings.version, functions))
+        self.unsent_updates.append(update)
+        self._derive_cells(counters)
 
     def derive_ledger(self) -> None:
         """Write the limits, closures, confirmations and quotas of `settings` into the ledger."""

@@ -420,12 +420,14 @@ class StateMachine:
         inherits_holds = batch.starts_term and not answers_after_commit(self.entry_version)
         first_counted_interval = self._get_first_counted_interval()
         self._set_register("entry_version", batch.format_version)
-        known_count = len(self.lines.initial_limits_kw)
+        known_count, previous = len(self.lines.initial_limits_kw), self.configuration
         if batch.configuration is not None:
             self.apply_configuration(batch.configuration)
         new_counters = list(self.lines.initial_limits_kw)[known_count:]
         if new_counters and not applies_version_7_rules(batch.format_version):
             self.line_replication.resend_settings()
+        elif new_counters:
+            self.line_replication.confirm_new_counters(new_counters, previous, self.configuration)
         if accepts_at_hold_time(batch.format_version):
             self._set_register("max_vote_delay_ms", self.configuration.max_vote_delay_ms)
         if resends_incrementally(batch.format_version):
