@@ -8,7 +8,13 @@ from cerise.config.sharing import SharingSettings
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.gateway.capacity import CapacitySnapshot
 from cerise.protocol.capacity import HintTable, ReadCapacity
-from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, SITE_INDEX_BITS, Reason, Status
+from cerise.protocol.codes import (
+    HORIZON_INTERVAL_COUNT,
+    MAX_POWER_KW,
+    SITE_INDEX_BITS,
+    Reason,
+    Status,
+)
 from cerise.protocol.control import SetLimit, SetQuota
 from cerise.protocol.hints import RUN_DTYPE, SHARE_ROW
 from cerise.reservations.state.hints import (
@@ -159,23 +165,24 @@ def test_no_site_is_shown_more_than_its_share_leaves(site_count, interval_count,
         assert errors_kw.min() >= 0 and errors_kw.max() < 30_000
 
 
-def read_power_of_idle_site(interval):
+def read_power_of_idle_site(interval, quota_kw=None):
     """600 sites hold up to 9 of their 20 MW at FAR. From FAR + 9 on, their share is 5 MW."""
     grid = ScriptedGrid(limit_kw=10**7, sharing=SharingSettings(site_percent=1, beyond_hours=0))
     central = grid.regions[CENTRAL]
     for limit_kw, start in ((2 * 10**6, FAR), (500_000, FAR + 9)):
         commit_change(central, create_change(SetLimit, limit_kw=limit_kw, start_interval=start))
+    if quota_kw is not None:
+        commit_change(central, create_change(SetQuota, operator_index=1, quota_kw=quota_kw))
     for key in range(600):
         power_kw = 9000 if key < 3 else 1000
         fields = {"site_key": key, "interval_count": 1}
         central.commit([grid.create_request(SOUTH, power_kw, FAR, **fields)])
     grid.exchange_messages()
-    hints = encode_hints(central.machine.arrays, [CENTRAL_TO_SOUTH], 1)
+    hints = encode_hints(central.machine.arrays, [CENTRAL_TO_SOUTH], 2)
     table = HintTable(grid.time_ms, RING_LENGTH, [[], [], [(CENTRAL_TO_SOUTH,)]], hints)
     call = ReadCapacity(destination=SOUTH, start_interval=interval, interval_count=1)
-    report = CapacitySnapshot(table, create_alliance().topology).create_report(
-        create_site(600), call
-    )
+    site = replace(create_site(600), operator_index=int(quota_kw is not None))
+    report = CapacitySnapshot(table, create_alliance().topology).create_report(site, call)
     return report.routes[SOUTH][0].powers_kw[0]
 
 
@@ -186,6 +193,12 @@ def test_omitted_usage_does_not_lower_a_smaller_share():
 
 def test_site_that_holds_nothing_is_shown_its_whole_share():
     assert read_power_of_idle_site(FAR) == 20_000
+
+
+@pytest.mark.parametrize("quota_kw", [400_000, 500_000, 10**6, 10**7, MAX_POWER_KW])
+def test_site_share_does_not_lower_the_figure_under_a_quota(quota_kw):
+    """Case `capacity_applies_share_under_quota`."""
+    assert read_power_of_idle_site(FAR + 9, quota_kw) == min(quota_kw, 500_000)
 
 
 def read_errors_of_sites(powers_kw, has_cached_peaks=False):

@@ -85,6 +85,9 @@ def _encode_row(
     account = create_account(state, direction, row - 1 if is_allowance else 0, -1, Credit(0, 0, 0))
     registers, share_percent = state.registers[0], _get_share_percent(state, account)
     is_relative = is_allowance and account.quota_kw == NO_QUOTA_KW and share_percent > 0
+    # Gateways apply the site share wherever a row has no limit, but a quota replaces that share.
+    has_site_share = share_percent > 0 and account.site_percent < UNLIMITED_PERCENT
+    highest_kw = MAX_POWER_KW - (has_site_share and account.quota_kw != NO_QUOTA_KW)
     # Every value from `min_kw` to `max_kw` suits all positions of the last run.
     count = min_kw = max_kw = 0
     for position in range(RING_LENGTH):
@@ -98,10 +101,10 @@ def _encode_row(
             share_kw = min(cell.limit_kw * share_percent // 100, MAX_POWER_KW)
         lower_kw = upper_kw = free_kw if row == 0 else share_kw
         if is_allowance:
-            lower_kw = min(allowed_kw, free_kw)
+            lower_kw = min(allowed_kw, free_kw, highest_kw)
             lower_kw -= max(lower_kw - precision.ceiling_kw, 0) >> precision.tolerance_shift
             # Allowances that are at least the free capacity are equivalent, and share a run.
-            upper_kw = allowed_kw if allowed_kw < free_kw else MAX_POWER_KW
+            upper_kw = allowed_kw if allowed_kw < free_kw else highest_kw
         if count == 0 and upper_kw == MAX_POWER_KW:
             continue
         if is_relative:
