@@ -15,6 +15,7 @@ A rule was checked once, when a request arrived, although its inputs could chang
 - [A finished shift was revoked](shifts/finished-shift-revoked.md)
 - [Hints omitted the operators' shares](shifts/hints-omit-operator-share.md)
 - [Other sites' shifts lowered a site's figure in `cerise capacity`](shifts/others-shifts-lower-site-capacity.md)
+- [`cerise capacity` applied the site share under a quota](shifts/capacity-applies-share-under-quota.md)
 - [A transit region in its cold start attracted shifts](shifts/closed-transit-attracts-shifts.md)
 - [Other operators' refusals evicted a flexible request's votes](shifts/evicted-votes.md)
 - [Hints omitted a site's share](shifts/hints-omit-site-share.md)
