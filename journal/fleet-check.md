@@ -28,6 +28,6 @@ In the checked runs, no admitted job lacked more than 1.1 s at full power. `plan
 
 ## Not shown
 
-- No later run had an interval begin during the first start on a busy machine on purpose, so the gaps of seed 1 may remain. A site that starts seconds before an interval needs two calls in that time, which the expected failure `test_first_call_covers_an_interval_that_is_about_to_begin` shows.
+- No later run of this check had an interval begin during the first start. [Another script](bugs/sites/starting-site-lacks-setpoints.md) reproduced the gaps of seed 1, and measured their fix.
 - The runs of 4,000 sites had no kill, and one interval each.
 - A fleet's token allows 10,000 sites, which takes three processes. One was run.

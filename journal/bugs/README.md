@@ -487,6 +487,7 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [Changed settings stopped a fleet's sites for a minute](sites/fleet-settings-apply-late.md)
 - [Sites downloaded an unchanged model in each round](sites/unchanged-model-downloaded-again.md)
 - [A worker with 1,000 depots took minutes to start, and then decided late](sites/full-worker-starts-slowly.md)
+- [A site that started just before an interval lost its setpoints again](sites/starting-site-lacks-setpoints.md)
 - [An hourly site booked a whole hour for a job of 10 minutes](sites/hourly-site-pays-for-idle-shift.md)
 - [A job of 999,999,999,999 kWh crashed a depot at every start](sites/huge-job-crashes-depot.md)
 - [Hanging commands stalled a fleet's healthy sites](sites/hung-equipment-stalls-fleet.md)

@@ -20,6 +20,7 @@ from cerise.fleet.directory import FleetDirectory
 from cerise.fleet.proxy import serve_proxy
 from cerise.identity.principal import TokenRole
 from cerise.site.api import SiteEndpoints
+from cerise.site.controller import Site
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import DaemonSettings
 from cerise.site.settings import Job
@@ -224,7 +225,6 @@ def test_native_output_stays_out_of_the_json_result(depot):
     assert (result.stdout, "solver output" in result.stderr) == ("null\n", True)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="each interval has its own call")
 @run_in_loop
 async def test_first_call_covers_an_interval_that_is_about_to_begin(depot, monkeypatch):
     """On a busy worker, the second call can end after the first one's setpoints."""
@@ -239,5 +239,33 @@ async def test_first_call_covers_an_interval_that_is_about_to_begin(depot, monke
     async with depot.run_daemon():
         await depot.wait_until(lambda: updates and updates[-1][-1].end == convert_time(START + 600))
 
-    with check_required_behavior():
-        assert updates[0][-1].end == convert_time(START + 600)
+    assert updates[0][0].start == convert_time(START + 298)
+    assert updates[0][-1].end == convert_time(START + 600)
+
+
+@pytest.mark.parametrize(("seconds", "expected_end"), [(200, 300), (301, 600)])
+@run_in_loop
+async def test_deferred_call_is_made_if_no_decision_follows(
+    depot, monkeypatch, seconds, expected_end
+):
+    """During the first plan, the decision stops being due, or its interval begins."""
+    updates, revise_setpoints = [], Site.revise_setpoints
+
+    async def apply_setpoints(_daemon, setpoints):
+        updates.append(setpoints)
+
+    async def revise_and_advance_clock(site, *arguments, **options):
+        await revise_setpoints(site, *arguments, **options)
+        depot.seconds = seconds
+
+    is_due = iter([True])
+    monkeypatch.setattr(SiteDaemon, "_is_decision_due", lambda *_: next(is_due, False))
+    monkeypatch.setattr(SiteDaemon, "_apply_setpoints", apply_setpoints)
+    monkeypatch.setattr(SiteDaemon, "_maintain_shifts", lambda _: asyncio.Event().wait())
+    monkeypatch.setattr(Site, "revise_setpoints", revise_and_advance_clock)
+    depot.create_files()
+    depot.seconds = 200
+    async with depot.run_daemon():
+        await depot.wait_until(lambda: updates)
+
+    assert updates[0][-1].end == convert_time(START + expected_end)

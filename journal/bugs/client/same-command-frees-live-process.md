@@ -10,4 +10,5 @@ A known remainder of `second_program_frees_running_shift`, found by reading. A s
 - **Test:** `tests/client/test_program_runs.py`.
 
 The earlier cases on this subject and their controls were run again. `takeover_drops_revocations`, `restarted_program_acknowledges_slowly`, `working_directory_link_changes_program` and `linked_module_changes_program` still fail as written, [because they change an argument](programs-share-a-name.md).
+So do the controls of all but the second. With an unchanged command (the first two) or a `program_name`, they pass. The second one's 60,000 revocations then took 11 s against 12 s before the fix, and 39 s, which fails its limit of 20 s, while other clusters shared its cores. Its control failed once in that way too.
 `request_log_disk_overhead` [counts a fixed part](request-log-disk-overhead.md).

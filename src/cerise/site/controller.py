@@ -447,9 +447,11 @@ class Site:
                 job_ids = [each.job_id for each in self._state.jobs if each.is_active]
                 self._workload.repeat_admissions(job_ids, revision_start)
                 await self._commit_plan(revision_start, self.decided_until)
+                await self._publish_plan()
             shortfalls = self._workload.remove_expired_jobs(start)
             self._bookings.remove_ended(start - step)
-            selection, schedule, synchronization = await self._commit_plan(start, start + step)
+            selection, schedule = await self._commit_plan(start, start + step)
+            synchronization = await self._publish_plan()
             self._is_listing_due = True
         # Equipment that fails to follow must not hold up later decisions.
         await asyncio.wait([synchronization], timeout=DECISION_LEAD_SECONDS)
@@ -488,11 +490,14 @@ class Site:
         """Return the time from which the setpoints can still change: normally the present."""
         return max(int(self._get_time()), self.decided_until - 2 * self.settings.interval_seconds)
 
-    async def revise_setpoints(self, start: int, *, has_new_inputs: bool = True) -> None:
+    async def revise_setpoints(
+        self, start: int, *, has_new_inputs: bool = True, defers_call: bool = False
+    ) -> None:
         """Decide again from `start`, a result of `get_revision_start`, after an input has changed.
 
         This covers the rest of the running interval, even if that was never decided. Without
         `has_new_inputs`, it takes a running or finished optimization instead of starting one.
+        With `defers_call`, call `decide_interval` or `start_synchronization` next.
         """
         step = self.settings.interval_seconds
         self._tasks.raise_errors()
@@ -503,6 +508,8 @@ class Site:
             end = max(self.decided_until, start - start % step + step)
             retained = self._workload.slice_active_commitments(start, plan_start)
             await self._commit_plan(plan_start, end, retained, has_new_inputs=has_new_inputs)
+            if not defers_call:
+                await self._publish_plan()
 
     async def reconcile_shifts(self) -> None:
         """Compare the site's shifts with the servers', which spares the next decision that call."""
@@ -621,7 +628,7 @@ class Site:
         retained: Sequence[Commitment] = (),
         *,
         has_new_inputs: bool = True,
-    ) -> tuple[Selection, Schedule, asyncio.Task[None]]:
+    ) -> tuple[Selection, Schedule]:
         """Plan from `start`, and make `retained` and then that plan the setpoints until `end`."""
         is_listing_due = self._is_listing_due or self.watch.has_other_shifts_changed
         if is_listing_due or not self._bookings.is_reconciled:
@@ -646,9 +653,12 @@ class Site:
         )
         self._admissions.record_plan(schedule)
         self._save_state()
+        return selection, schedule
+
+    async def _publish_plan(self) -> asyncio.Task[None]:
         synchronization = self.start_synchronization()
         await self._synchronizer.release_unused()
-        return selection, schedule, synchronization
+        return synchronization
 
     async def _reconcile_bookings(self, *, finds_orphans: bool) -> None:
         self._is_listing_due = False

@@ -331,7 +331,7 @@ class SiteDaemon:
     async def _decide_intervals(
         self, on_decision: Callable[[Decision], None], is_single: bool
     ) -> None:
-        site, catch_up_count = self.site, 0
+        site, catch_up_count, is_call_deferred = self.site, 0, False
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(site.close)
             remaining_seconds = self._get_next_start() - site.clock.get_time_seconds()
@@ -346,7 +346,12 @@ class SiteDaemon:
                     site.withdraw_setpoints(math.ceil(now / step) * step)
                 start, change_count = self._get_next_start(), self._change_count
                 has_setpoint = is_single or int(now) < site.decided_until
-                if has_setpoint and (is_single or self._is_decision_due(start - now, start)):
+                is_decision_due = is_single or self._is_decision_due(start - now, start)
+                if is_call_deferred and has_setpoint and not is_decision_due:
+                    site.start_synchronization()
+                # One call then covers both intervals. A second one could end after `start`.
+                is_call_deferred = is_decision_due and not has_setpoint
+                if has_setpoint and is_decision_due:
                     decision = await measure_loop_time(
                         self._make_decision(start), self._record_loop_time
                     )
@@ -376,7 +381,7 @@ class SiteDaemon:
                     await self._wait_for_poll_or_request()
                     continue
                 catch_up_count = 0 if has_new_inputs else catch_up_count + is_catch_up
-                revision = self._make_revision(has_new_inputs)
+                revision = self._make_revision(has_new_inputs, is_call_deferred)
                 await measure_loop_time(revision, self._record_loop_time)
                 self._planned_change_count = change_count
                 site.changes.notify_waiters()
@@ -385,10 +390,12 @@ class SiteDaemon:
         await self._update_inputs(start)
         return await self.site.decide_interval(start)
 
-    async def _make_revision(self, has_new_inputs: bool) -> None:
+    async def _make_revision(self, has_new_inputs: bool, defers_call: bool = False) -> None:
         start = self.site.get_revision_start()
         await self._update_inputs(start)
-        await self.site.revise_setpoints(start, has_new_inputs=has_new_inputs)
+        await self.site.revise_setpoints(
+            start, has_new_inputs=has_new_inputs, defers_call=defers_call
+        )
 
     def _may_start_revision(self) -> bool:
         """In a fleet, only an urgent revision or the first under new settings may delay others."""
