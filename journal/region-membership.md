@@ -33,7 +33,7 @@ Only the chosen ones were built.
 - [Two such regions with a line between them](bugs/exports/unstarted-regions-block-commands.md#open) count as down.
 - [If every region is led by its standby](bugs/identity/all-regions-promoted.md), no gateway has a lease. Each standby's `action` names the command that starts its replicas.
 
-Line changes [no longer await regions that have never started](bugs/limits/unstarted-regions-keep-changes-pending.md).
+Line changes [still await regions that have never started](bugs/limits/unstarted-regions-keep-changes-pending.md).
 
 ## Checks
 `tests/cluster/test_membership_states.py` runs the streams, both leases, a revocation and a recovery's plan with only a quorum of each region, in six states.

@@ -89,7 +89,7 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [A series for one line or area limited the whole border](limits/series-of-one-line-limits-border.md)
 - [A new interface or site share stopped its region](limits/new-interface-stops-region.md)
 - [A new interface closed a working line, at any time after an overlapping loss](limits/new-interface-closes-confirmed-line.md)
-- [Regions that had never started kept every line change `pending`](limits/unstarted-regions-keep-changes-pending.md)
+- [Regions that have never started keep line changes `pending`](limits/unstarted-regions-keep-changes-pending.md)
 - [A new import interface counted a replacement twice](limits/new-interface-counts-replacement-twice.md)
 - [Attesting a line that region 0 did not know freed that region's import interface](limits/unknown-line-attestation-frees-interface.md)
 - [Curtailing a line to a silent region deposed its owner's leaders](limits/unprotected-revocations-depose-leaders.md)

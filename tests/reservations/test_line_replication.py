@@ -171,54 +171,15 @@ def add_regions(grid, region_count):
     return grid.regions[old_count:]
 
 
-@pytest.mark.parametrize(("old_count", "region_count"), [(2, 4), (2, 7), (3, 6), (5, 7)])
-def test_regions_that_have_never_started_keep_no_change_pending(old_count, region_count):
-    grid = ScriptedGrid(lines=tuple(itertools.pairwise(range(old_count))))
-    north = grid.regions[NORTH]
-    unstarted = add_regions(grid, region_count)
-    change = commit_limit(north, 5, direction=NORTH_TO_CENTRAL)
-    required_count = min(region_count // 2, old_count - 1)
-
-    grid.exchange_messages(excluded=grid.regions[required_count:])
-    assert not is_stored(north, change)
-    grid.exchange_messages(excluded=unstarted)
-    assert is_stored(north, change)
-
-    for region in unstarted:
-        region.send_to(north)
-    assert is_stored(north, change)
-    later_change = commit_limit(north, 6, direction=NORTH_TO_CENTRAL)
-    grid.exchange_messages(excluded=grid.regions[region_count // 2 :])
-    assert not is_stored(north, later_change)
-
-
-def test_region_that_lost_its_disks_counts_the_peers_that_are_rebuilding_too():
-    grid = ScriptedGrid(lines=LONG_CHAIN)
-    north, central, south, east = grid.regions
-    for region in (central, south, east):
-        force_recovery(region, None)
-    resend_records(grid, excluded=[south, east])
-    for peer in (south, east):
-        resend_records(grid, excluded=[north, *({south, east} - {peer})])
-    change = commit_limit(central, 5)
-
-    grid.exchange_messages(excluded=[south, east])
-
-    replication = central.machine.line_replication
-    assert list(replication.copies) == [NORTH]
-    assert replication.receipts[NORTH] >= central.machine.lines.records[change.change_id].version
-    assert not is_stored(central, change)
-
-
-def test_version_6_counts_regions_that_have_never_started(monkeypatch):
-    monkeypatch.setattr(scripted, "FORMAT_VERSION", 6)
-    grid = ScriptedGrid(lines=CHAIN[:1], active_version=6)
+def test_change_is_pending_until_half_of_the_peers_have_started():
+    grid = ScriptedGrid(lines=CHAIN[:1])
     unstarted = add_regions(grid, 4)
     change = commit_limit(grid.regions[NORTH], 5, direction=NORTH_TO_CENTRAL)
 
     grid.exchange_messages(excluded=unstarted)
-
     assert not is_stored(grid.regions[NORTH], change)
+    grid.exchange_messages(excluded=unstarted[1:])
+    assert is_stored(grid.regions[NORTH], change)
 
 
 def test_peer_sends_no_receipt_before_the_interval_of_a_change():

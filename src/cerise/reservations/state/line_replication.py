@@ -86,7 +86,7 @@ class LineReplication:
         # The latest receipt of each peer whose present stream has carried all own settings.
         self.receipts: dict[int, Version] = {}
         self._due_receipts: dict[int, Version] = {}
-        # Enough peers have stored the own changes up to this one.
+        # Half of the peers, rounded up, have stored the own changes up to this one.
         self._stored_version = NO_VERSION
         self._prefixes: dict[int, bytearray] = defaultdict(bytearray)
 
@@ -186,13 +186,12 @@ class LineReplication:
             self._send_payload([peer], _Payload(report=self.copies[peer].create_update()))
 
     def receive_messages(
-        self, peer: int, messages: memoryview, epochs: list[int], restoring_mask: int
+        self, peer: int, messages: memoryview, region_count: int, restoring_mask: int
     ) -> bool:
         """Apply the fragments among the next `messages` of `peer`. Return False if one is invalid.
 
-        `epochs` is by region. Only the peers in `restoring_mask` may report this region's settings.
+        Only the peers in `restoring_mask` may report this region's own settings.
         """
-        region_count = len(epochs)
         for data in join_fragments(messages, self._prefixes[peer]):
             try:
                 payload = _decode_payload(data)
@@ -214,17 +213,12 @@ class LineReplication:
             if payload.receipt is not None and peer in self.receipts:
                 self.receipts[peer] = payload.receipt
                 versions = sorted(self.receipts.values(), reverse=True)
-                if len(versions) >= (count := self._count_required_receipts(epochs)):
-                    self._stored_version = max(self._stored_version, versions[count - 1])
+                # `region_count // 2` is half of the peers, rounded up.
+                if len(versions) >= region_count // 2:
+                    self._stored_version = max(
+                        self._stored_version, versions[region_count // 2 - 1]
+                    )
         return True
-
-    def _count_required_receipts(self, epochs: list[int]) -> int:
-        """Return half of the peers, rounded up, or all that are known to have started, if fewer."""
-        if not applies_version_7_rules(self._lines.entry_version):
-            return len(epochs) // 2
-        # A recovered peer sends its settings only after its rebuild.
-        started = {*self.copies, *(x for x, epoch in enumerate(epochs) if epoch)} - {self._region}
-        return min(len(epochs) // 2, max(len(started), 1))
 
     def send_receipts(self) -> None:
         """Send each receipt whose change is not from an interval that has yet to begin here.

@@ -561,10 +561,10 @@ class StateMachine:
             self.recovery.halt(peer)
         if new_size <= 0:
             return
-        data = data[-new_size:]
+        data, region_count = data[-new_size:], len(self.streams.epochs)
         # Line fragments take effect on receipt, so none is ever deferred.
         if self.line_replication.receive_messages(
-            peer, data.data, self.streams.epochs, self.recovery.restoring_mask
+            peer, data.data, region_count, self.recovery.restoring_mask
         ):
             if self.recovery.restoring_mask != 0:
                 self._add_sinks()
