@@ -20,6 +20,7 @@ from tests.reservations.support import (
     SOUTH,
     create_change,
 )
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 pytestmark = pytest.mark.usefixtures("cluster_version")
 
@@ -289,6 +290,26 @@ def test_rebuild_pushes_a_curtailment_before_every_region_has_reported(grid, is_
 
     assert north.get_status(request) == (Status.CANCELLED if is_cancelled else Status.REVOKED)
     assert bool(north.revocations[-1]["flags"] & Flag.UNACKNOWLEDGED) != is_cancelled
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a curtailment awaits no report")
+@pytest.mark.parametrize("cluster_version", [7], indirect=True)
+def test_rebuild_pushes_no_curtailment_of_a_cancelled_shift(grid):
+    """Case `rebuild_revokes_cancelled_shift`."""
+    north, central, south = grid.regions
+    request = book_running_shift(grid)
+    north.submit(request, Kind.CANCEL)
+    grid.exchange_messages(excluded=[central])
+    grid.time_ms += 1000
+    force_recovery(north, None)
+    curtail_line(central, CENTRAL_TO_SOUTH, 0)
+
+    resend_records(grid, excluded=[south])
+    resend_records(grid)
+
+    assert north.get_status(request) == Status.CANCELLED
+    with check_required_behavior():
+        assert north.revocations == []
 
 
 def test_row_of_format_version_1_is_restored_with_the_time_of_a_participant(grid):

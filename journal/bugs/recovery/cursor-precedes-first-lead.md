@@ -9,7 +9,7 @@ Found by an independent tester (a model), in one of eleven runs of `recovered_fe
   With offsets of 9 s, the simulator showed it in every run that lost the region within 0.3 s of its first start, of a restart with other clocks, or of a recovery.
 - **Fix (cluster version 7).** One reading suffices to correct an error of over 0.5 s. A new leader serves the event feed only once a peer has acknowledged a lead that fits its readings, or after ten exchanges of readings. No format changes.
 - **Cost.** After an election, the feed waits for one or two exchanges, of 0.1 s each. In an isolated region it waits a second, during which a call can fail with a request to repeat it.
-- **Limit.** No peer can know a time that was set while the region was isolated, as by `cerise node resume`, if the region is lost before it is heard again.
+- **Isolation.** No peer can know a time that was set while the region was isolated, but such a region [gives out no new cursor](replaced-group-cursor-skips-events.md).
 - **Still open.** A refusal by the region's own line has the same cause, now for about 0.1 s: if the region is lost then, and recovered on slower clocks, a repetition of that ID is decided again.
   Sending leads during a cold start was tried. It kept the refusal in two of three restarts, and in none of three first starts, because a reading can arrive after the lease.
   Withholding the lease until a peer has the lead was only considered: it would lengthen every failover by those exchanges.

@@ -8,6 +8,7 @@ from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.stages.state import LeaderRegisters
 from cerise.reservations.peers.peer_streams import PeerStreams
+from cerise.reservations.recovery.leases import NO_LEASE_BIT
 from cerise.reservations.state.line_settings import LIMIT_SUBJECT
 from cerise.reservations.state.state_machine import StateMachine
 
@@ -35,6 +36,7 @@ class LogStatus:
         # The latest ID time that a rolled-back log can have admitted, once this leader knows of it.
         self._lost_id_ceiling_ms = _MAX_TIME_MS
         self._admission_window_seconds = 0
+        self._leased_timestamp = 0
         # By direction, the owners that have joined.
         self._joined_owners: dict[int, int] = {}
 
@@ -93,6 +95,15 @@ class LogStatus:
         """Return whether new IDs are rejected, because a replaced group may still answer them."""
         return self.get_time_ms() < self._machine.get_register("admission_floor_ms")
 
+    def update_leased_timestamp(self) -> int:
+        """Return the latest timestamp that this leader has seen under a lease, or 0.
+
+        A group that has replaced this one may have events before any later timestamp.
+        """
+        if not self._machine.get_register("unreachable_mask") & NO_LEASE_BIT:
+            self._leased_timestamp = self._machine.get_register("timestamp")
+        return self._leased_timestamp
+
     def detect_rollback(self) -> bool:
         """Return whether the region's log has lost entries, or else this leader is deposed."""
         return self._is_halted() or self._peers.detect_rollback()
@@ -113,6 +124,7 @@ class LogStatus:
     def refresh_registers(self) -> None:
         """Tell the kernels of these states. Call at each tick, and after Python has applied."""
         machine, registers = self._machine, self._registers
+        self.update_leased_timestamp()
         clock_state, is_unconfirmed = self.clock_state, self.is_unconfirmed()
         if clock_state in UNUSABLE_CLOCK_STATES:
             registers.rejection_reason = Reason.NO_LEADER

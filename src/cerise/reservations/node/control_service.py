@@ -240,7 +240,7 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
         if is_export and call.filter.direction is not None:
             serve_line_export(machine, leader, call, add_query, reply)
         else:
-            add_query(partial(create_job, machine, call))
+            add_query(lambda: create_job(machine, call, leader.status.update_leased_timestamp()))
     elif isinstance(call, control.LineChange):
         if leader.status.clock_state in UNUSABLE_CLOCK_STATES:
             raise UnavailableError(

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from cerise.errors import InputError
+from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import (
     INTERVAL_MS,
@@ -58,8 +58,11 @@ class ScanStep(control.ScanShifts, frozen=True, kw_only=True):
     limit: int
 
 
-def create_job(machine: StateMachine, call: Query) -> Job:
-    """Return a function that computes the result as of now, or raise InputError."""
+def create_job(machine: StateMachine, call: Query, max_cursor: int = MAX_INTEGER) -> Job:
+    """Return a function that computes the result as of now, or raise InputError.
+
+    The event feed ends at the timestamp `max_cursor`, and is unavailable if that is 0.
+    """
     selection = create_selection(machine, call.filter)
     if isinstance(call, control.SettleSinks):
         caller_index = call.filter.caller_index or 0
@@ -71,7 +74,8 @@ def create_job(machine: StateMachine, call: Query) -> Job:
         return _redact_sink_page(_create_scan_job(machine, call, selection), call.filter)
     check_range("cursor", call.cursor, 0, MAX_INTEGER)
     if isinstance(call, control.ReadEvents):
-        return _redact_sink_page(_create_events_job(machine, call, selection), call.filter)
+        read_page = _create_events_job(machine, call, selection, max_cursor)
+        return _redact_sink_page(read_page, call.filter)
     first_interval = machine.store.file_set.first_total_interval
     if max(selection.start_interval, 0) < first_interval:
         raise InputError(
@@ -253,10 +257,15 @@ def _encode_attestation_times(
 
 
 def _create_events_job(
-    machine: StateMachine, call: control.ReadEvents, selection: Selection
+    machine: StateMachine, call: control.ReadEvents, selection: Selection, max_cursor: int
 ) -> Job:
     check_range("limit", call.limit, 1, MAX_INTEGER)
-    timestamp = machine.get_register("timestamp")
+    if max_cursor == 0:
+        raise UnavailableError(
+            "no other region has confirmed that this leader's group is current; repeat the call "
+            "once one is reachable"
+        )
+    timestamp = min(machine.get_register("timestamp"), max_cursor)
     selection = selection._replace(
         after_timestamp=timestamp if call.cursor is None else call.cursor
     )
@@ -283,7 +292,7 @@ def _create_events_job(
     may_lack_events &= mark.shift_timestamp < import_timestamp
     lacks_event = create_missed_event_check(machine, selection) if may_lack_events else None
     selection = _exclude_deleted_shifts(machine, selection, mark)
-    timestamp = find_last_protected_event(machine, selection)
+    timestamp = min(find_last_protected_event(machine, selection), max_cursor)
     old_timestamp = machine.store.file_set.max_unfiltered_timestamp
     is_wide = selection.operator_index == ANY and machine.store.has_many_live_rows
     if is_wide and selection.after_timestamp < old_timestamp:
