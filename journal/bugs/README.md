@@ -227,6 +227,8 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [A rollback to a copy from before an added region revoked `accepted` shifts](recovery/rollback-before-added-region-revokes-acceptance.md)
 - [A recovery from a surviving disk revoked `accepted` shifts](recovery/survivor-recovery-revokes-acceptance.md)
 - [An event cursor from a region's first half second skipped events after its recovery](recovery/cursor-precedes-first-lead.md)
+- [A cursor from a replaced group skipped the new group's events](recovery/replaced-group-cursor-skips-events.md)
+- [A rebuild pushes the curtailment of a cancelled shift](recovery/rebuild-curtails-cancelled-shift.md) (open)
 - [Decisions were late after a promotion with 200 million shifts](recovery/late-decisions-after-promotion.md) (partly open)
 
 ## Clocks
