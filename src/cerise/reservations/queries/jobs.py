@@ -74,8 +74,8 @@ def create_job(machine: StateMachine, call: Query, max_cursor: int = MAX_INTEGER
         return _redact_sink_page(_create_scan_job(machine, call, selection), call.filter)
     check_range("cursor", call.cursor, 0, MAX_INTEGER)
     if isinstance(call, control.ReadEvents):
-        read_page = _create_events_job(machine, call, selection, max_cursor)
-        return _redact_sink_page(read_page, call.filter)
+        events_job = _create_events_job(machine, call, selection, max_cursor)
+        return _redact_sink_page(events_job, call.filter)
     first_interval = machine.store.file_set.first_total_interval
     if max(selection.start_interval, 0) < first_interval:
         raise InputError(
