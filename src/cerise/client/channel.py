@@ -13,6 +13,7 @@ import msgspec
 
 from cerise.client.connection import GatewayConnection
 from cerise.client.fleet_connection import SiteStream, open_stream
+from cerise.client.fleet_timers import queue_timer
 from cerise.client.link import Link, LinkState
 from cerise.client.manifest import ManifestTracker
 from cerise.client.pool import CONNECT_TIMEOUT_SECONDS, compute_backoff_seconds
@@ -224,9 +225,13 @@ class RegionChannel:
 
     def call_at(self, due_time: float, callback: Callable[[float], None]) -> None:
         # A loop with a resolution of 1 ms may run the timer early.
-        self._loop.call_later(
-            due_time - time.monotonic(), lambda: callback(max(due_time, time.monotonic()))
-        )
+        def run_timer() -> None:
+            callback(max(due_time, time.monotonic()))
+
+        if SITE_SEPARATOR in self._token:
+            self._loop.call_later(due_time - time.monotonic(), queue_timer, run_timer)
+        else:
+            self._loop.call_later(due_time - time.monotonic(), run_timer)
 
     def deliver_responses(self, records: bytes) -> None:
         codec = self._tracker.codec

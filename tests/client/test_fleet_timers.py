@@ -1,0 +1,45 @@
+"""A fleet's timers leave each iteration of the event loop time to read the shared connection."""
+
+import asyncio
+import time
+from collections import Counter
+from unittest import mock
+
+import pytest
+
+from cerise.client.channel import RegionChannel
+from cerise.client.fleet_timers import MAX_TIMER_COUNT, queue_timer
+from cerise.identity.principal import format_site_token
+from tests.support.event_loop import run_in_loop
+
+TIMER_COUNT = 10 * MAX_TIMER_COUNT
+
+
+@pytest.mark.parametrize(
+    ("token", "expected_count"),
+    [(format_site_token("fleet", 7), MAX_TIMER_COUNT), ("site", TIMER_COUNT)],
+)
+@run_in_loop
+async def test_only_the_timers_of_a_fleet_are_spread_over_iterations(token, expected_count):
+    channel = mock.Mock(_loop=asyncio.get_running_loop(), _token=token)
+    iteration_index, counts, due_time = 0, Counter(), time.monotonic() - 1
+
+    for _ in range(TIMER_COUNT):
+        RegionChannel.call_at(channel, due_time, lambda _: counts.update([iteration_index]))
+    while iteration_index < 20:
+        await asyncio.sleep(0)
+        iteration_index += 1
+
+    assert (counts.total(), max(counts.values())) == (TIMER_COUNT, expected_count)
+
+
+@run_in_loop
+async def test_timer_that_raises_does_not_stop_the_others():
+    errors, event = [], asyncio.Event()
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
+
+    queue_timer(mock.Mock(side_effect=ValueError))
+    queue_timer(event.set)
+
+    await asyncio.wait_for(event.wait(), 60)
+    assert [type(each["exception"]) for each in errors] == [ValueError]
