@@ -407,6 +407,7 @@ A subscription or an acknowledgement belonged to a task, event loop or process t
 - [A listener waited for a client that never received the revocation](client/unsubscribed-client-blocks-listener.md)
 - [A subprocess that set its parent's `authkey` freed the parent's running load](client/shared-authkey-merges-programs.md)
 - [A program freed the shift of a live process with the same command (partly fixed)](client/same-command-frees-live-process.md)
+- [A fleet client of 10,000 sites lost its connections after a curtailment](client/large-fleet-never-reconnects.md)
 - [Another user's file in the request log blocked an acknowledgement for good](client/other-user-entry-blocks-acknowledgement.md)
 
 ## The site daemon
