@@ -32,7 +32,7 @@ one who knows the tag seed could split the others six to six, and three operator
 ## Cost
 - The agreement adds one commit to the rounds of up to 15 holders. In the simulator with 11 operators, the median from seal to publication rose from 0.68 s to 0.81 s (one seed, the five and three rounds with all 11 contributions).
 - An alliance of 16, 17 or 18 needs 11, 11 or 12 endorsers. Before, a key generated among ten let those ten train.
-- After a growth from 14, nine of those 14 must take part, or all but four once some have been removed. Any four members may still stop.
+- After a growth from 14, nine of those 14 must take part, or all but four once some have been removed. Any four members may still stop, but [five can stop training](bugs/rounds/earlier-roster-stops-training.md) at any size.
 
 ## Checks
 `tests/rounds/test_quorum.py` tests the intersection on random histories. In a one-off script, 35 seeds of the operator simulator had random faults, the activation of version 7 and, in most, a change of members

@@ -14,7 +14,7 @@ The version of the round cannot serve, because the aggregators state it.
 
 **Tests.** `tests/rounds/simulation/test_restart_quorum.py`, and the counts in `tests/rounds/test_restart_rule.py`.
 
-**Left.** With 15 or more members of which exactly a quorum runs, a restarted operator still waits for one more. One with a new disk needs all but five, and so does the confirmation of a model to its sites.
+**Left.** With 15 or more members of which exactly a quorum runs, a restarted operator still waits for one more. One with [a new disk](new-alliance-waits-for-members.md) needs all but five, and so does the confirmation of a model to its sites.
 
 **Why the wait stays.** Let q be the quorum of n members. The restarted operator hears q − 1 others, and n − q are silent. Two runs look the same to it. In one, the silent members are down and its disk is current.
 In the other its disk is old, and it has since contributed to a round whose endorsers were itself, the silent members and four deviating attesters. The aggregators kept the honest attesters out of that round.

@@ -242,7 +242,10 @@ def _seal_round(state: LogState, active: ActiveRound, time_ms: int) -> None:
     if len(headers) < THRESHOLD:
         reason = f"{len(headers)} contributions at the deadline; {THRESHOLD} are required"
         if not active.joined_indexes:
-            reason += " (no operator trained; an operator skips the round in which it starts)"
+            cause = "an operator skips the round in which it starts"
+            if applies_version_7_rules(state.entry_version):
+                cause += ", and waits until others confirm its start; see its status"
+            reason += f" (no operator trained; {cause})"
         _finish_round(state, active, time_ms, phase="aborted", abort_reason=reason)
         return
     active.headers = headers
@@ -397,8 +400,18 @@ def _restore_model(state: LogState, command: commands.RestoreModel, time_ms: int
 
 
 def _expire_round(state: LogState, active: ActiveRound, time_ms: int) -> None:
+    is_version_7 = applies_version_7_rules(state.entry_version)
     if active.find_certificate() is not None:
         reason = "the certified model was not replicated by the deadline"
+    elif is_version_7 and active.summary.phase == "endorsing":
+        quorum = state.get_active_epoch().endorsement_quorum
+        reason = f"{len(active.endorsements)} endorsements at the deadline; {quorum} are required"
+    elif is_version_7 and not active.partial_decryptions:
+        reason = (
+            f"{len(active.endorsements)} endorsements and no partial decryption at the deadline; "
+            "holders need a quorum of the members that overlaps each earlier roster, and if that "
+            "was missing, the operators' status names the members to start or remove"
+        )
     else:
         reason = (
             f"{len(active.endorsements)} endorsements, {len(active.partial_decryptions)} partial "

@@ -72,8 +72,9 @@ async def _act_as_holder(session: RoundSession) -> None:
 
 
 async def _wait_for_endorsements(session: RoundSession, manifest: holder.VerifiedManifest) -> None:
-    """Wait for the quorum. If the round ends first, log who is missing, as its report does not."""
+    """Wait for the quorum. If the round ends first, record who is missing for the status."""
     endorser_indexes: set[int] = set()
+    missing_indexes = session.services.missing_endorser_indexes
 
     def is_endorsed(active: ActiveRound) -> bool:
         endorser_indexes.update(active.endorsements)
@@ -83,16 +84,22 @@ async def _wait_for_endorsements(session: RoundSession, manifest: holder.Verifie
         await session.wait_for_round(is_endorsed)
     except asyncio.CancelledError:
         roster = session.services.mirror.roster
+        missing_indexes.clear()
         if len(endorser_indexes) >= THRESHOLD and not is_roster_quorum(
             endorser_indexes, roster, session.version
         ):
+            absent_indexes = set(roster.active_indexes) - endorser_indexes
+            # The round's `abort_reason` has the required count only for the key's quorum.
+            if len(endorser_indexes) >= session.cipher.public_key.endorsement_quorum:
+                missing_indexes.update(absent_indexes)
             _logger.warning(
                 "too few members endorsed the manifest",
                 round=session.round_number,
-                missing_indexes=sorted(set(roster.active_indexes) - endorser_indexes),
+                missing_indexes=sorted(absent_indexes),
                 correction="if rounds abort, start these operators or set their active = false",
             )
         raise
+    missing_indexes.clear()
 
 
 async def _certify_and_store(

@@ -157,8 +157,9 @@ class Operator:
         roster = services.mirror.roster
         contributed_round = services.record.get_latest_round("contribution")
         action = describe_future_round(self._context.alliance, contributed_round, time.time())
+        action = action or self._describe_missing_attestations(clock_round)
         return {
-            "action": action or self._describe_missing_attestations(clock_round),
+            "action": action or self._describe_missing_endorsements(),
             "restart_confirmed": services.restart_rule.is_round_permitted(clock_round, roster),
             "parameter_set": self._context.alliance.topology.training.parameter_set,
             "key_epoch": None if key_share is None else key_share.public_key.epoch,
@@ -177,6 +178,17 @@ class Operator:
         return (
             "this operator does not train until more operators confirm its start; start "
             f"{', '.join(operators[index].name for index in indexes)}, or check their clocks; for "
+            "those that are gone, set active = false and run `cerise member apply`"
+        )
+
+    def _describe_missing_endorsements(self) -> str | None:
+        services, operators = self._services, self._context.alliance.topology.operators
+        indexes = services.missing_endorser_indexes & set(services.mirror.roster.active_indexes)
+        if not indexes:
+            return None
+        return (
+            "a round aborted because its endorsers were no quorum of the members and of each "
+            f"earlier roster; start {', '.join(operators[i].name for i in sorted(indexes))}; for "
             "those that are gone, set active = false and run `cerise member apply`"
         )
 

@@ -59,6 +59,8 @@ class OperatorServices:
     # Held until the call in `trainer_executor` ends, so that no cancelled call stays in its queue.
     trainer_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     backoff: DecryptionBackoff = field(default_factory=DecryptionBackoff)
+    # The members without an endorsement, if the latest manifest had only the key's quorum.
+    missing_endorser_indexes: set[int] = field(default_factory=set)
 
 
 @dataclass(frozen=True, repr=False)
