@@ -693,6 +693,8 @@ Nodes judged a round by different manifests or cluster versions, around an activ
 - [A model was published although nothing was decrypted](rounds/model-published-without-decryption.md)
 - [A forced recovery from a backup made published models unavailable](rounds/recovery-drops-published-models.md)
 - [With five of 18 operators down, a restarted operator never rejoined (narrowed)](rounds/restart-waits-for-absent-members.md)
+- [A new alliance with 13 of 18 members running never trains (open)](rounds/new-alliance-waits-for-members.md)
+- [Five stopped members of an earlier roster stop training (open)](rounds/earlier-roster-stops-training.md)
 - [A rolling restart stopped the daily learning for days](rounds/restart-stops-daily-learning.md)
 - [Ten restore votes aborted every round of 16 operators](rounds/restore-needs-more-than-ten.md)
 - [The quorum formed again after the other operators' sites had stopped](rounds/stale-activity-exposes-gradient.md)
