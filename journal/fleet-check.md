@@ -23,6 +23,10 @@ A simulated meter integrates what each equipment has applied. After a kill, the 
 | The same, seed 25294 | Quiet | 0; 1 | 2,174 | None |
 | The same, seed 14680 | Quiet | 0; 1 | 5,397 | None |
 | 32 data centers with intervals of 5, 15 and 60 minutes, seed 3, 15 minutes | Busy | 26, and 39 of the cluster; 0 | 159 | None |
+| 32 data centers, seed 1, 5 minutes | Busy | 6, and 16 of the cluster; 0 | 31 | 2 `load_after_release`, of 15 and 4 ms |
+
+Those two came within 10 s of their source region's restart, and are explained by its log time, which the check compares with the equipment's wall clock. That region then dated its decisions up to 31 ms before their IDs were created, and the lag ended within two minutes. The check was left as it is.
+The run had 51 curtailed shifts. With their reason replaced in the export, the check reported `no_coverage`.
 
 In the checked runs, no admitted job lacked more than 1.1 s at full power. `plant` found all ten of its violations in the record of seed 1, among them one decision of one site that is 2 s late, and one that is missing.
 

@@ -4,7 +4,7 @@ Cases `curtailment_disconnects_large_fleet` and `large_fleet_never_reconnects`, 
 
 - **How it showed:** After a curtailment of four shifts for each site, or of one after a short outage, most sites stayed disconnected for minutes, on a full core. Revocations did not reach the callback, and new requests failed.
 - **Cause:** An iteration of the event loop reads at most 256 KiB of a shared connection, but ran every due timer. Once iterations took seconds, thousands of sites took their unread replies for silence and reconnected, which kept the iterations long.
-- **Fix:** A fleet's sites run at most 128 timers in an iteration, so reading keeps pace with them. A site with its own token is not affected. The first case then had all sites connected at each sample, and all 39,800 shifts acknowledged after 34 s. The second reconnected within 21 s, and got 10,000 acceptances (one run each, on shared cores).
+- **Fix:** A fleet's sites run at most 128 timers in an iteration, so reading keeps pace with them. A site with its own token is not affected. The first case then had all sites connected at each sample, and all 39,800 shifts acknowledged after 34 s. The second reconnected within 21 s, and got 10,000 acceptances (one run each, on shared cores). So did its variant with paused gateways. Without the fix, the first case failed again on the same cores.
 - **Only considered:** One judgment of silence for each connection, which would change the failover rules. Deferring all timers while the loop lags, which stops failover on a worker that is always busy.
 - **Cost:** A fleet's timer runs one iteration later. On a saturated loop, failover and the timeout of a request are later by one iteration for each 128 due timers, also in `cerise fleet run`.
 - **Test:** `tests/client/test_fleet_timers.py`.
