@@ -20,6 +20,8 @@ The further load at 8 s came at the same point of the curtailment in all three r
 **Fix.** After its latest 131,072 rows, the replay that starts with a term yields to the growth of the open revocations, down to 64 rows in a tick instead of 512.
 Its gateways have the older rows already. The replay to a gateway that connects keeps its pace.
 
+With it, three runs had no late decision. They had two floods of listings before the curtailment, which the runs above lacked.
+
 | Other option | Result |
 | --- | --- |
 | Update a replayed record in place, and skip the HTTP cursors if there are none | 3.6 µs instead of 4.4 for a replayed record, and no gain for a new one. Dropped |
