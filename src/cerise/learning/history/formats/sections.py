@@ -99,17 +99,17 @@ _CREATION_WORD = re.compile(
 )
 _POWER = re.compile(r"[\d \[(][kmg]?w\b")
 _STATISTIC = re.compile(
-    rf"\b(({_TOTAL_WORD}|highest|lowest|mean)\b|höchst|niedrigst|spitze|mittl|maximal|minimal"
-    r"|durchschnitt)|(^|; )demand\b"
+    rf"\b({_TOTAL_WORD}|highest|lowest|mean|median|avg|pm(ax|in))\b|(^|; |billing |max_?)demand\b"
+    r"|höchst|niedrigst|spitze|mittl|m(ax|in)im(al|um)|durchschnitt|ø|grundlast|base load"
 )
 _KNOWN_WORD = re.compile(
     rf"{_DATE_PREFIX}|{_PERIOD_WORD}|{_QUANTITY_LABEL}|{_MONTH}|{_WEEKDAY}|{_ROW_WORD}"
-    r"|at|in|and|und|through|report|data|daten|load|lastgang"
+    r"|at|in|and|und|through|report|data|daten|load|lastgang|\w*datum|stand|periode"
 )
-# These also start names and addresses, as in `12 March Road`, `for 2010 Main St` and `Jan Meyer`.
-_NAME_START = re.compile(
-    rf"{_DATE_PREFIX}{_YEAR}|\D*\d\d? ({_MONTH})|jan|mar|mai|may|jun|sun|april|august"
-)
+# These also start addresses, as in `12 March Road` and `for 2010 Main St`.
+_ADDRESS_START = re.compile(rf"{_DATE_PREFIX}{_YEAR}|\W*\d\d? ({_MONTH})")
+# These also start a name after a label, as in `Contact: Jan Meyer`.
+_FIRST_NAME = re.compile(r"jan|mai|may|june?|april|august")
 # These also follow labels, as in `Asset tag: 101`, `Rack 1.2.10` and `State: SA`.
 _LABELLED_VALUE = re.compile(r"tag\W+\d+|(\d[-.]\d\d?|\d\d[-.]\d)[-.]\d\d|mo|di|mi|do|fr|sa|so")
 _MAX_LABEL_LENGTH = 50
@@ -130,8 +130,13 @@ def _may_name_meter(match: re.Match[str]) -> bool:
         if is_continued and not re.match(rf"-{_YEAR}\b", after):
             return True
     neighbour = None
-    if _NAME_START.fullmatch(part):
+    if _ADDRESS_START.fullmatch(part):
         neighbour = re.match(r" ([^\W\d]+)", after)
+    elif _FIRST_NAME.fullmatch(part) and re.match(r" [^\W\d]", after):
+        neighbour = re.search(r"([^\W\d]+)[:;] $", before)
+    elif re.match(rf"{_YEAR}_", part):
+        # `Meter_2024_01` is an ID, and `export_2024_01` a file of that month.
+        neighbour = re.search(r"([^\W\d_]+)[\W_]+$", before)
     elif _LABELLED_VALUE.fullmatch(part) and re.match(r"$|;", after):
         neighbour = re.search(r"([^\W\d]+):? $", before)
     return neighbour is not None and not _KNOWN_WORD.fullmatch(neighbour[1])
