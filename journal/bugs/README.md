@@ -389,6 +389,7 @@ A subscription or an acknowledgement belonged to a task, event loop or process t
 - [A worker's second replacement was refused](client/worker-second-replacement-refused.md)
 - [A lookup returned `accepted` after the revocation was acknowledged](client/lookup-outlasts-revocation.md)
 - [A second program of a site freed a running shift](client/second-program-frees-running-shift.md)
+- [A run counted as ended between two of its workers](client/remembered-run-frees-live-worker.md)
 - [An open client made up the name of a new line](client/new-line-has-wrong-name.md)
 - [`line acknowledge` missed a line that its manifest lacked](client/stale-manifest-hides-revocation.md)
 - [The first load after a parallel line was added limited one line](client/stale-manifest-limits-wrong-counter.md)

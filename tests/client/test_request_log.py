@@ -694,3 +694,39 @@ async def test_revocation_during_the_fetch_of_a_sink_name_overrides_a_lookup(sit
         client._fetch_sink_names = fetch_sink_names
 
         assert (await client.get_shift(shift.id, source)).status == "revoked"
+
+
+def test_run_whose_worker_has_exited_is_alive_again_with_its_next_worker(
+    create_log, credentials, monkeypatch
+):
+    """Case `remembered_run_frees_live_worker`."""
+
+    def create_worker_log():
+        monkeypatch.setattr("cerise.client.request_log.get_run_id", lambda: 1)
+        return RequestLog(credentials[0], False)
+
+    monitor = create_log()
+    first_worker = create_worker_log()
+    first_id = record_shift(first_worker)
+    first_worker._run_lock.release_ranges()
+    assert monitor.resolve_claim(7, first_id, True) is Claim.OWN
+    time.sleep(0.05)
+
+    second_id = record_shift(create_worker_log())
+
+    assert monitor.resolve_claim(7, second_id, True) is Claim.OPEN_CLIENT
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="an orphan may still run the load")
+def test_restart_acknowledges_beside_an_idle_orphaned_worker(create_log, credentials, monkeypatch):
+    """Case `orphaned_worker_blocks_restart`."""
+    restart = create_log()
+    monkeypatch.setattr("cerise.client.request_log.get_run_id", lambda: 1)
+    orphan = RequestLog(credentials[0], False)
+    shift_id = record_shift(orphan)
+    orphan.release_lock()
+
+    claim = restart.resolve_claim(7, shift_id, True)
+
+    with check_required_behavior():
+        assert claim is Claim.OWN

@@ -53,6 +53,8 @@ _DIRECTORY_COUNT = 64
 _MAX_SIZE_BY_SHARD_COUNT = {1: 4096, 8: 4096, 64: 65_536, 512: 65_536}
 _SHARD_COUNTS = (*_MAX_SIZE_BY_SHARD_COUNT, 4096)
 _MAX_DELETION_COUNT = 16
+# A run without a process can start another worker, which cannot book and be revoked this soon.
+_RUN_CACHE_SECONDS = 0.005
 _DAEMON_MARK = int(DAEMON_ID_MARK, 16)
 _logger = logging.getLogger("cerise.client")
 # By directory and run number. They outlive the clients.
@@ -138,7 +140,7 @@ class RequestLog:
         self._acknowledges_foreign_shifts = acknowledges_foreign_shifts
         self._client_locks = ByteLocks(self.directory, self._client_number)
         self._run_lock: ByteLocks | None = None
-        self._ended_run_number = 0
+        self._ended_run_number, self._ended_run_seconds = 0, 0.0
         self._has_opened_file = False
         self._cleanup_seconds = 0.0
         self._has_warned = False
@@ -289,10 +291,11 @@ class RequestLog:
 
     def _is_run_alive(self, number: int) -> bool:
         """After a restart, the same run is queried for each shift, so its end is remembered."""
-        if number != self._ended_run_number:
+        now = time.monotonic()
+        if number != self._ended_run_number or now - self._ended_run_seconds > _RUN_CACHE_SECONDS:
             if self._client_locks.list_holders(("run", number)):
                 return True
-            self._ended_run_number = number
+            self._ended_run_number, self._ended_run_seconds = number, now
         return False
 
     def _read_requesters(self, directory_name: str, digest: bytes) -> set[bytes]:
