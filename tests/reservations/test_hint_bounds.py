@@ -34,6 +34,7 @@ from tests.reservations.support import (
     CENTRAL_TO_SOUTH,
     CHAIN,
     NORTH,
+    NORTH_TO_CENTRAL,
     SOUTH,
     change_fields,
     create_alliance,
@@ -272,3 +273,33 @@ def retry_after_refusals(refusal_count):
 def test_flexible_request_finds_a_later_start_of_a_sink_beside_other_refusals(refusal_count):
     """Case `evicted_votes_starve_flexible_request`."""
     assert retry_after_refusals(refusal_count) == Reason.NONE
+
+
+def test_omitted_sites_share_few_accounts_and_are_shown_no_more_than_any_line_leaves():
+    """Case `capacity_streams_saturate_gateway`. The two lines have independent bookings."""
+    grid = ScriptedGrid(limit_kw=2 * 10**7, sharing=SharingSettings(site_percent=1, beyond_hours=0))
+    powers_kw = np.random.default_rng(0).integers(1, 200_000, (2, 2000))
+    hints = {}
+    for source, counter, line_powers_kw in zip(
+        (NORTH, CENTRAL), (NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH), powers_kw.tolist(), strict=True
+    ):
+        region = grid.regions[source]
+        for key, power_kw in enumerate(line_powers_kw):
+            fields = {"site_key": key, "interval_count": 1}
+            region.commit([grid.create_request(source + 1, power_kw, FAR + key % 50, **fields)])
+            if key % 500 == 0:
+                grid.exchange_messages()
+        grid.exchange_messages()
+        hints |= encode_hints(region.machine.arrays, [counter], 1)
+    routes = [[], [], [(NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH)]]
+    table = HintTable(grid.time_ms, RING_LENGTH, routes, hints)
+    snapshot = CapacitySnapshot(table, create_alliance().topology)
+    sites = list(map(create_site, range(2000)))
+
+    accounts = {snapshot.find_account(site, SOUTH) for site in sites}
+
+    assert len(accounts - {(0, key) for key in snapshot._site_keys[SOUTH]}) <= 16
+    for key, site in enumerate(sites):
+        call = ReadCapacity(destination=SOUTH, start_interval=FAR + key % 50, interval_count=1)
+        (shown_kw,) = snapshot.create_report(site, call).routes[SOUTH][0].powers_kw
+        assert shown_kw <= 200_000 - powers_kw[:, key].max()

@@ -22,6 +22,9 @@ A hint took 0.8 to 1.5 ms of thread CPU time both before and after, on a busy ma
 
 **Failed attempt.** Reading the peaks in NumPy after the ranges took a hint for 8,000 sites from 3 to 8 ms. One kernel now reads them for both.
 
+**A regression.** An independent tester (a model) found that a gateway computed nearly one report for each site and second, since sites shared one only with equal peaks on every line (`capacity_streams_saturate_gateway`).
+With 2,400 streams, a shift's median latency rose from 9 ms to 2 s. A site's highest level on any of a destination's lines now counts for all of them, which leaves 16 reports for each operator. Its figures on routes of several lines are lower for that.
+
 **A wrong test.** The test of 3,000 sites expected every shift to be booked, but its clock let the first 2,000 time out. The old bound was loose enough to hide that. It now delivers the votes in time.
 
 | Option, only considered | Why not |

@@ -34,7 +34,7 @@ from cerise.protocol.hints import (
     SITE_RANGE_DTYPE,
 )
 from cerise.protocol.records import Records
-from cerise.protocol.site_peaks import read_peak_kw
+from cerise.protocol.site_peaks import compute_peak_kw, read_peak_level
 
 _Powers = NDArray[np.int64]
 _POWERS_OF_TEN = 10 ** np.arange(10)
@@ -75,14 +75,14 @@ class CapacitySnapshot:
         # By destination, the site ranges of its routes' counters, and the keys in them.
         self._ranges: dict[int, list[Records]] = {}
         self._site_keys: dict[int, set[int]] = {}
-        # By a destination and a peak on each of those counters, the first omitted site.
-        self._first_site_keys: dict[tuple[int, ...], int] = {}
+        # By a destination and a peak level, the first omitted site.
+        self._first_site_keys: dict[tuple[int, int], int] = {}
         self._powers: dict[tuple[int, Account], list[RoutePower]] = {}
 
     def find_account(self, principal: Principal, destination: int) -> Account:
         """A site has its operator's account, unless its own share limits it on these routes.
 
-        Sites that the hints omit, and that have the same peaks, share the first one's account.
+        Sites that the hints omit, and that have the same peak level, share the first one's account.
         """
         if destination not in self._site_keys:
             directions = {each for route in self._list_routes(destination) for each in route}
@@ -96,15 +96,16 @@ class CapacitySnapshot:
         if not (principal.role is TokenRole.SITE and is_limited):
             return principal.operator_index, None
         if site_key not in site_keys:
-            peaks_kw = (read_peak_kw(ranges, site_key) for ranges in self._ranges[destination])
-            site_key = self._first_site_keys.setdefault((destination, *peaks_kw), site_key)
+            level = self._find_peak_level(destination, site_key)
+            site_key = self._first_site_keys.setdefault((destination, level), site_key)
         return principal.operator_index, site_key
 
     def list_route_powers(self, destination: int, account: Account) -> list[RoutePower]:
         """Return the powers from `first_interval` on."""
         if (destination, account) not in self._powers:
+            level = 0 if account[1] is None else self._find_peak_level(destination, account[1])
             self._powers[destination, account] = [
-                RoutePower(route, self._measure_route(route, account).tolist())
+                RoutePower(route, self._measure_route(route, account, level).tolist())
                 for route in self._list_routes(destination)
             ]
         return self._powers[destination, account]
@@ -132,6 +133,10 @@ class CapacitySnapshot:
         routes = self._table.routes
         return routes[destination] if destination < len(routes) else []
 
+    def _find_peak_level(self, destination: int, site_key: int) -> int:
+        """One level counts for all counters, since each account is computed once a second."""
+        return max((read_peak_level(x, site_key) for x in self._ranges[destination]), default=0)
+
     def _get_hint(self, counter: int) -> tuple[Records, Records] | None:
         if counter not in self._hints and counter in self._table.hints:
             self._hints[counter] = _split_hint(self._table.hints[counter])
@@ -145,7 +150,7 @@ class CapacitySnapshot:
             self._rows[counter, row] = np.append(MAX_POWER_KW, runs["power_kw"])[indexes]
         return self._rows[counter, row]
 
-    def _measure_route(self, route: Route, account: Account) -> _Powers:
+    def _measure_route(self, route: Route, account: Account, peak_level: int) -> _Powers:
         operator_index, site_key = account
         route_kw = np.full(BOOKABLE_INTERVAL_COUNT, MAX_POWER_KW)
         for counter, weight in self.topology.list_route_counters(route):
@@ -163,8 +168,9 @@ class CapacitySnapshot:
             site_kw = np.full_like(route_kw, MAX_POWER_KW)
             if site_key is not None and len(ranges) and ranges[-1]["site_key"] == OMITTED_SITE_KEY:
                 is_shared &= share_kw < MAX_POWER_KW
-                _, ceiling_kw, unmeasured_kw, _ = ranges[-1].tolist()
-                shared_kw, omitted_kw = share_kw[is_shared], read_peak_kw(ranges, site_key)
+                _, ceiling_kw, unmeasured_kw, max_omitted_kw = ranges[-1].tolist()
+                shared_kw = share_kw[is_shared]
+                omitted_kw = compute_peak_kw(peak_level, max_omitted_kw)
                 site_kw[is_shared] = np.maximum(
                     shared_kw - omitted_kw, (shared_kw - unmeasured_kw).clip(max=ceiling_kw)
                 )

@@ -41,11 +41,16 @@ def encode_peaks(
     return ranges.view(SITE_RANGE_DTYPE)
 
 
-def read_peak_kw(ranges: Records, site_key: int) -> int:
-    """Return the most that the site holds in the intervals that a hint's `ranges` omit."""
+def read_peak_level(ranges: Records, site_key: int) -> int:
+    """Return the level of what the site holds in the intervals that a hint's `ranges` omit."""
     if len(ranges) == 0 or ranges[-1]["site_key"] != OMITTED_SITE_KEY:
         return 0
     index, offset = divmod(_compute_bucket(site_key), _LEVELS_PER_RANGE)
     table = ranges[-1 - PEAK_RANGE_COUNT : -1].view(_RANGE_DTYPE)
     level: int = int(table["levels"][index, offset // 2]) >> 4 * (offset % 2) & _MAX_LEVEL
-    return -(-level * int(ranges[-1]["allowed_kw"]) // _MAX_LEVEL)
+    return level
+
+
+def compute_peak_kw(level: int, omitted_kw: int) -> int:
+    """Return the most that a site of `level` holds, if no site holds more than `omitted_kw`."""
+    return -(-level * omitted_kw // _MAX_LEVEL)
