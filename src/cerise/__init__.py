@@ -1,3 +1,3 @@
 """Cerise Grid: durable load shifts and threshold-encrypted federated training."""
 
-__version__ = "0.5.0"
+__version__ = "0.6.0"
