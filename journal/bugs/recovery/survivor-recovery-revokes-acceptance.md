@@ -9,6 +9,6 @@
   From cluster version 7, a doubtful copy gets the command `UNCONFIRM_KIND` in its epoch's first entry, and its rebuild stays exact. So a wrong suspicion costs a confirmation, and no shift.
 - **Considered only.** Dropping the rule under version 7 would reopen the lines of a halted copy if that version is activated before its recovery.
 - **Cost and limits.** Version 6 has no such command, so there a rollback to disks of version 5 still revokes the shifts in doubt.
-  A log that `cerise node resume` has confirmed, or that served under release 0.5.0 after an undetected rollback, is trusted. Its lost limits were already out of force.
+  A log that `cerise node resume` has confirmed, or that served under release 0.5.0 after an undetected rollback, is trusted. For a resumed log, that [lost a limit, and was changed](resumed-rollback-raises-limit.md).
 - **Test.** In `tests/reservations/simulation/test_rollback.py`, `test_recovery_before_a_joined_region_was_heard_keeps_acceptances`, `test_second_loss_in_a_rebuild_from_a_version_5_backup_keeps_acceptances`
   and `test_version_5_copy_under_version_7_keeps_acceptances_and_exceeds_no_limit`. Four of their six cases fail with only the count. They passed on 30 seeds, and both variants of the case pass on real processes.

@@ -12,6 +12,7 @@ from cerise.protocol.control import ListLines, ReadTotals, ScanShifts, SetLimit
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.metrics import describe_replica
+from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state import snapshotter
 from cerise.reservations.state.snapshots import Image, create_image
 from tests.reservations.simulation.clients import Gateway
@@ -29,6 +30,7 @@ from tests.reservations.support import (
     create_change,
     create_new_change,
 )
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 
 @pytest.fixture(params=range(3))
@@ -524,3 +526,79 @@ def test_version_5_copy_under_version_7_keeps_acceptances_and_exceeds_no_limit(i
     assert (excess.last_status, excess.last_reason) == (Status.REFUSED, Reason.LINE_UNCONFIRMED)
     for region in (CENTRAL, SOUTH):
         assert grid.get_machine(region).line_replication.copies[NORTH].unconfirmed_epoch > 0
+
+
+def resume_after_rollback(grid, version):
+    """Lose a limit of version 5, and confirm north's old log while it hears no peer."""
+    disks = copy_disks(grid)
+    set_limit(grid, NORTH_TO_SOUTH, 100_000)
+    partition_north(grid, CENTRAL, SOUTH)
+    upgrade_with_rollback(grid, disks, version)
+    leader = grid.groups[NORTH].get_leader()
+    leader.call_later(0, leader.application.leader.cold_start.confirm_log)
+    grid.simulation.run_for(1)
+    assert grid.get_machine(NORTH).recovery.phase == Phase.SERVING
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+@pytest.mark.parametrize(("resume_version", "recovery_version"), [(6, 6), (6, 7), (7, 7)])
+def test_resumed_version_5_copy_that_halts_is_unconfirmed(
+    resume_version, recovery_version, has_snapshot
+):
+    """Case `resumed_rollback_raises_limit`."""
+    grid = SimulatedGrid(0, lines=TRIANGLE, active_version=5)
+    resume_after_rollback(grid, resume_version)
+    if has_snapshot:
+        take_snapshots(grid)
+    grid.simulation.network.heal()
+    grid.simulation.run_for(3)
+    assert grid.get_machine(NORTH).recovery.phase == Phase.HALTED
+    alliance = replace(grid.alliance, revision=3, active_version=recovery_version)
+    install_alliance(grid, alliance, range(3))
+
+    recover_north(grid)
+
+    shift = grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.simulation.run_for(1)
+    assert (shift.last_status, shift.last_reason) == (Status.REFUSED, Reason.LINE_UNCONFIRMED)
+
+
+_NO_UNCONFIRM_COMMAND = pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="Version 6 trusts a resumed log until it halts"
+)
+
+
+@pytest.mark.parametrize("version", [pytest.param(6, marks=_NO_UNCONFIRM_COMMAND), 7])
+def test_resumed_version_5_copy_that_no_peer_has_contradicted_is_unconfirmed(version):
+    grid = SimulatedGrid(0, lines=TRIANGLE, active_version=5)
+    resume_after_rollback(grid, version)
+
+    grid.simulation.call_later(1, grid.simulation.network.heal)
+    recover_north(grid)
+
+    assert grid.get_machine(NORTH).streams.get_own_epoch() > 0
+    with check_required_behavior():
+        assert grid.get_machine(NORTH).lines.is_unconfirmed(NORTH_TO_SOUTH)
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+@pytest.mark.parametrize("version", [6, 7])
+def test_recovery_of_an_intact_resumed_log_keeps_acceptances(version, has_snapshot):
+    grid = SimulatedGrid(0, lines=CHAIN[:1], active_version=5)
+    add_south(grid, is_reachable=False)
+    upgrade_with_rollback(grid, copy_disks(grid), version)
+    leader = grid.groups[NORTH].get_leader()
+    leader.call_later(0, leader.application.leader.cold_start.confirm_log)
+    grid.simulation.run_for(1)
+    if has_snapshot:
+        take_snapshots(grid)
+    survivor = next(node for node in grid.groups[NORTH].nodes if not node.raft.is_leader)
+    disk = survivor.copy_disk()
+    shift = accept_shift_in_doubt(grid)
+
+    grid.force_recovery(NORTH, survivor, disk)
+    grid.simulation.network.heal()
+    resume_peers(grid)
+
+    check_acceptance(grid, shift)
+    check_exports(grid)

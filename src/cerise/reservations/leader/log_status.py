@@ -1,7 +1,7 @@
 """Tells whether the region's log can be trusted, and whether it can grow."""
 
 from cerise.config.alliance import Alliance
-from cerise.config.version_rules import confirms_cold_start
+from cerise.config.version_rules import applies_version_7_rules, confirms_cold_start
 from cerise.protocol.codes import Reason
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.member.member import RaftMember
@@ -78,7 +78,11 @@ class LogStatus:
         entries, so it then lacks that peer's limits. A region that was added later has seen none.
         """
         machine = self._machine
-        may_be_rolled_back = machine.recovery.cold_region_count or machine.streams.halted_regions
+        may_be_rolled_back = machine.recovery.cold_region_count > 0
+        if not applies_version_7_rules(self._registers.entry_version):
+            # A false positive would revoke shifts, so a confirmed log counts only if it has halted.
+            may_be_rolled_back &= not machine.recovery.was_log_confirmed
+        may_be_rolled_back |= bool(machine.streams.halted_regions)
         if not (self.is_rebuild_due() and may_be_rolled_back and machine.lines.is_replicated):
             return False
         copies = machine.line_replication.copies

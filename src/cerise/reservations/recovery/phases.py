@@ -129,6 +129,8 @@ class Recovery:
         # No region from this index on can have seen an entry of cluster version 5 that this log
         # lacks. Only a leader reads it, since an old snapshot gives a replica only an estimate.
         self.version_5_region_count = 0
+        # Whether a cold start has ended since version 5. Snapshots also give only an estimate.
+        self.was_log_confirmed = False
         # The state before the messages of the current entry.
         self._was_rebuilding = self._was_restoring = self._was_exact = False
         self._unreported_mask = 0
@@ -173,6 +175,7 @@ class Recovery:
         """Call with each configuration's `epochs`, which are empty before cluster version 6."""
         count = min(self.version_5_region_count, len(epochs))
         self.version_5_region_count = count if epochs else MAX_REGION_COUNT
+        self.was_log_confirmed &= bool(epochs)
 
     def begin_cold_start(self) -> None:
         """Apply an entry with `is_cold_start`. An empty log has no regions, so it is exempt."""
@@ -186,7 +189,8 @@ class Recovery:
 
     def confirm_log(self) -> None:
         """Apply a CONFIRM_LOG, which ends the cold start."""
-        self.cold_region_count = self.version_5_region_count = 0
+        self.cold_region_count = 0
+        self.was_log_confirmed = True
 
     def permits_command(self, kind: int) -> bool:
         """Return False for a command that would end a shift by incomplete records."""

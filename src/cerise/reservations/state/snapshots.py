@@ -195,6 +195,7 @@ def restore_machine(
     for change, excess in image.refused_limits:
         lines.refused_limits.add_refusal(change, excess)
     machine.recovery.version_5_region_count = _get_version_5_region_count(image)
+    machine.recovery.was_log_confirmed = image.cold_region_count == 0
     machine.apply_configuration(image.configuration)
     lines.add_sinks(image.sink_counters)
     machine.recovery.cold_region_count = image.cold_region_count
