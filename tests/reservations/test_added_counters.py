@@ -19,6 +19,7 @@ from tests.reservations.support import (
     TRIANGLE,
     create_alliance,
 )
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 EXPORTS = Interface("exports", NORTH, (NORTH_TO_CENTRAL,), (1000,), 300_000)
 IMPORTS = Interface("imports", CENTRAL, (NORTH_TO_CENTRAL,), (1000,), 300_000)
@@ -121,3 +122,26 @@ def test_version_6_leaves_new_counters_unconfirmed(monkeypatch):
     revise_topology(grid, TRIANGLE, (EXPORTS,))
 
     assert list_unconfirmed(grid.regions[NORTH]) == [NORTH_TO_SOUTH, LAST_INTERFACE_COUNTER]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="A peer's report restores the earlier overlap's epoch"
+)
+@pytest.mark.parametrize("is_added_before_recovery", [False, True])
+def test_counter_that_is_added_during_an_exact_recovery_is_open(is_added_before_recovery):
+    """Case `counter_added_in_recovery_closes_line`."""
+    grid = ScriptedGrid()
+    north = grid.regions[NORTH]
+    recover_together(grid)
+    confirm_regions(grid, NORTH, CENTRAL)
+
+    if is_added_before_recovery:
+        topology = create_alliance(CHAIN, interfaces=(EXPORTS,)).topology
+        grid.alliance = replace(grid.alliance, topology=topology)
+    force_recovery(north, None)
+    revise_topology(grid, CHAIN, (EXPORTS,))
+
+    assert north.machine.get_register("rebuilding_mask") == 0
+    assert NORTH_TO_CENTRAL not in list_unconfirmed(north)
+    with check_required_behavior():
+        assert list_unconfirmed(north) == []
