@@ -89,6 +89,7 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [A series for one line or area limited the whole border](limits/series-of-one-line-limits-border.md)
 - [A new interface or site share stopped its region](limits/new-interface-stops-region.md)
 - [A new interface closed a working line, at any time after an overlapping loss](limits/new-interface-closes-confirmed-line.md)
+- [An interface that is added during its region's recovery closes a working line (open)](limits/counter-added-in-recovery-closes-line.md)
 - [Regions that have never started keep line changes `pending`](limits/unstarted-regions-keep-changes-pending.md)
 - [A new import interface counted a replacement twice](limits/new-interface-counts-replacement-twice.md)
 - [Attesting a line that region 0 did not know freed that region's import interface](limits/unknown-line-attestation-frees-interface.md)
@@ -226,6 +227,7 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [A rollback in the maintenance window lost an `applied` limit, and the line reopened](recovery/rollback-before-version-6-raises-limit.md)
 - [A rollback to a copy from before an added region revoked `accepted` shifts](recovery/rollback-before-added-region-revokes-acceptance.md)
 - [A recovery from a surviving disk revoked `accepted` shifts](recovery/survivor-recovery-revokes-acceptance.md)
+- [After `node resume`, a rollback to version 5 lost an `applied` limit for good](recovery/resumed-rollback-raises-limit.md)
 - [An event cursor from a region's first half second skipped events after its recovery](recovery/cursor-precedes-first-lead.md)
 - [A cursor from a replaced group skipped the new group's events](recovery/replaced-group-cursor-skips-events.md)
 - [A rebuild pushes the curtailment of a cancelled shift](recovery/rebuild-curtails-cancelled-shift.md) (open)
