@@ -142,3 +142,20 @@ def test_cancelled_waiter_loses_no_slot(is_slot_transferred):
         return first.cancelled(), slots.has_waiters()
 
     assert run_in_simulated_time(cancel_waiter()) == (True, False)
+
+
+@pytest.mark.parametrize("site_count", [100, 160, 240])
+def test_polling_sites_all_get_their_listings_if_the_queue_allows_it(tmp_path, site_count):
+    """Case `overdue_listings_starve`. An HTTP client gets each error."""
+
+    async def poll_listings():
+        async def poll_site(site_index):
+            await asyncio.sleep(site_index / site_count)
+            for _ in range(6):
+                await region.execute_call(site_index, ListShifts())
+                await asyncio.sleep(1)
+
+        region = Region(tmp_path, 0.01)
+        return await asyncio.gather(*map(poll_site, range(site_count)), return_exceptions=True)
+
+    assert run_in_simulated_time(poll_listings()) == [None] * site_count

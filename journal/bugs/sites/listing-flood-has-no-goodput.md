@@ -8,6 +8,7 @@ Found by a developer (a model) with `flood-small` and `flood-large` of `benchmar
 The leader drops a first page after 0.5 s for that reason. But the gateway repeated it for up to 4 s, and each repetition looked new.
 
 **Fix.** A listing's first page that has waited 0.25 s in the gateway yields to all other calls, and the newest of those goes first. Later pages never yield, so started listings finish.
+That constant starved sites when pages were fast: an independent tester (a model) saw 458 errors where arrival order had served all (`overdue_listings_starve`). The limit is now 1.75 s less twice a call's recent duration, and at least 0.25 s. The table predates that.
 The gateway no longer repeats a first page that the leader has dropped, if other calls await its slot.
 
 | 500 sites for 10 s, six cores of a shared machine, one run each | Before | After | 28 or 14 sites, which need no queue |

@@ -2,7 +2,8 @@
 
 import asyncio
 import math
-from collections import Counter, OrderedDict
+import time
+from collections import Counter, OrderedDict, deque
 
 from cerise.errors import UnavailableError
 from cerise.identity.principal import Principal, TokenRole
@@ -12,23 +13,25 @@ MAX_CONCURRENT_CALL_COUNT = 8
 # Of one site's calls, running or waiting, so that it cannot block its operator's other sites.
 MAX_CONCURRENT_SITE_CALL_COUNT = 2
 _MAX_WAIT_SECONDS = 2.0
-# A site daemon awaits a page for 2 s, and the leader's queue takes up to 0.5 s of that.
-_OVERDUE_SECONDS = 0.25
+# A site daemon awaits a page for 2 s. The limit is lower by twice the time that a call takes.
+_MIN_OVERDUE_SECONDS, _MAX_OVERDUE_SECONDS = 0.25, 1.75
 
 
 class CallSlots:
     """Sites wait for a slot in the order of their arrival. Other roles have no queue.
 
-    The first page of a listing yields to all other calls after _OVERDUE_SECONDS. Otherwise a full
+    The first page of a listing yields to all other calls once it is overdue. Otherwise a full
     queue would give each slot to a call whose caller is about to leave.
     """
 
     def __init__(self) -> None:
         self._free_count = MAX_CONCURRENT_CALL_COUNT
         self._counts_by_site: Counter[int] = Counter()
-        # Both are in the order of arrival, with the loop's time from which a call is overdue.
+        # Both are in the order of arrival, with that time, or infinity for a call that never yields.
         self._waiters: OrderedDict[asyncio.Future[None], float] = OrderedDict()
         self._overdue_waiters: OrderedDict[asyncio.Future[None], float] = OrderedDict()
+        # While all slots are taken, a call lasts as long as it takes to release each of them once.
+        self._release_times = deque([-math.inf], MAX_CONCURRENT_CALL_COUNT)
 
     async def acquire_slot(self, principal: Principal, starts_listing: bool) -> None:
         """Raise UnavailableError, or return when the call may start."""
@@ -39,7 +42,7 @@ class CallSlots:
         self._counts_by_site[principal.site_index] += 1
         try:
             async with asyncio.timeout(_MAX_WAIT_SECONDS if is_site else 0):
-                await self._wait_for_slot(_OVERDUE_SECONDS if starts_listing else math.inf)
+                await self._wait_for_slot(starts_listing)
         except TimeoutError:
             self._counts_by_site[principal.site_index] -= 1
             raise UnavailableError(
@@ -56,13 +59,12 @@ class CallSlots:
         self._counts_by_site[principal.site_index] -= 1
         self._transfer_slot()
 
-    async def _wait_for_slot(self, overdue_seconds: float) -> None:
+    async def _wait_for_slot(self, can_yield: bool) -> None:
         if self._free_count > 0:
             self._free_count -= 1
             return
-        loop = asyncio.get_running_loop()
-        waiter = loop.create_future()
-        self._waiters[waiter] = loop.time() + overdue_seconds
+        waiter = asyncio.get_running_loop().create_future()
+        self._waiters[waiter] = time.monotonic() if can_yield else math.inf
         try:
             await waiter
         except asyncio.CancelledError:
@@ -75,11 +77,15 @@ class CallSlots:
 
     def _transfer_slot(self) -> None:
         """Give a slot to the oldest call that is not overdue, or else to the newest that is."""
+        now = time.monotonic()
+        call_seconds = now - self._release_times[0]
+        self._release_times.append(now)
+        overdue_seconds = max(_MIN_OVERDUE_SECONDS, _MAX_OVERDUE_SECONDS - 2 * call_seconds)
         while self._waiters or self._overdue_waiters:
             if self._waiters:
-                waiter, overdue_time = self._waiters.popitem(last=False)
-                if waiter.get_loop().time() > overdue_time:
-                    self._overdue_waiters[waiter] = overdue_time
+                waiter, arrival_time = self._waiters.popitem(last=False)
+                if now - arrival_time > overdue_seconds:
+                    self._overdue_waiters[waiter] = arrival_time
                     continue
             else:
                 waiter, _ = self._overdue_waiters.popitem()
