@@ -74,6 +74,9 @@ The last three cannot be told from one program that must acknowledge:
 - In the fifth, B sees an ended requester and a process that does not listen. So does a restart beside a second instance that uses other sources, or beside a dashboard. Waiting for that process would hold the line as long as it runs.
 - The sixth is a program that books in a pool and stops its loads in the parent.
 
+A listener first locked one byte for each site and source. Linux walks a file's locks for each new one, so the second source of 10,000 sites took 114 s in the kernel (`fleet_second_source_blocks_loop`, found by an independent tester, a model).
+It now locks each site and each source once, and listens where it holds both. So a fleet is also awaited for a source that only its other sites use.
+
 A `program_name` states that its processes stop each other's loads, so named programs take no such lock. Neither does it delay a client that has replaced the shift, or one with `acknowledges_foreign_shifts`.
 
 | Only considered | Why not |

@@ -730,3 +730,16 @@ def test_restart_acknowledges_beside_an_idle_orphaned_worker(create_log, credent
 
     with check_required_behavior():
         assert claim is Claim.OWN
+
+
+def test_further_source_takes_one_lock_for_all_sites(create_log):
+    """Case `fleet_second_source_blocks_loop`. Each lock costs time in proportion to the others."""
+    log = create_log()
+    for site_key in range(100):
+        log.record_subscription(site_key, "north")
+    lock_count = len(log._client_locks.range_names)
+
+    for site_key in range(100):
+        log.record_subscription(site_key, "south")
+
+    assert len(log._client_locks.range_names) == lock_count + 1

@@ -237,10 +237,14 @@ class RequestLog:
         return not self._has_callback or self._lock_range(self._client_locks, range_name)
 
     def record_subscription(self, site_key: int, source: str) -> None:
-        """Show other clients that this one receives the site's revocations from `source`."""
-        if self._has_callback and (site_key, source) not in self._client_locks.range_names:
-            self.acquire_lock(site_key)
-            self._lock_range(self._client_locks, (site_key, source))
+        """Show other clients that this one receives the site's revocations from `source`.
+
+        A fleet's sites share one lock for each source, since a lock costs time for every other.
+        """
+        for range_name in ((site_key,), (source,)):
+            if self._has_callback and range_name not in self._client_locks.range_names:
+                self.acquire_lock(site_key)
+                self._lock_range(self._client_locks, range_name)
 
     def release_lock(self) -> None:
         """The bytes stay locked while a forked process that has made a call is open."""
@@ -272,7 +276,7 @@ class RequestLog:
             if not is_own:
                 if self._acknowledges_foreign_shifts:
                     # After a restart with another command, it has another program number.
-                    clients |= list_holders((site_key, source)) - disclaimers
+                    clients |= self._list_listeners(site_key, source) - disclaimers
             elif has_replaced or not self._run_number or run == self._run_number:
                 clients &= {client}
             elif (
@@ -284,10 +288,14 @@ class RequestLog:
                 return Claim.OPEN_CLIENT
             elif clients:
                 # Any client of the command that receives the revocation may be the restart.
-                clients &= list_holders((site_key, source)) | {client}
+                clients &= self._list_listeners(site_key, source) | {client}
             if clients:
                 return Claim.OPEN_CLIENT
         return Claim.OWN if is_own else Claim.FOREIGN
+
+    def _list_listeners(self, site_key: int, source: str | None) -> set[int]:
+        clients = self._client_locks.list_holders((site_key,))
+        return clients and clients & self._client_locks.list_holders((source,))
 
     def _is_run_alive(self, number: int) -> bool:
         """After a restart, the same run is queried for each shift, so its end is remembered."""
