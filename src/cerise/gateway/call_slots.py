@@ -27,7 +27,7 @@ class CallSlots:
     def __init__(self) -> None:
         self._free_count = MAX_CONCURRENT_CALL_COUNT
         self._counts_by_site: Counter[int] = Counter()
-        # Both are in the order of arrival, with that time, or infinity for a call that never yields.
+        # Both are in the order of arrival, with that time, or infinity if a call never yields.
         self._waiters: OrderedDict[asyncio.Future[None], float] = OrderedDict()
         self._overdue_waiters: OrderedDict[asyncio.Future[None], float] = OrderedDict()
         # While all slots are taken, a call lasts as long as it takes to release each of them once.
