@@ -8,6 +8,7 @@ never regenerated: a release that changes a format adds another one.
 
 import io
 import json
+import os
 import sys
 import tarfile
 import tempfile
@@ -63,6 +64,8 @@ NODE_PATTERNS = (
     *("data/chunks/model-*/*", "data/history/history.sqlite3", "data/privacy/ledger.json"),
     *("data/rounds/signed.json", "data/rounds/model.safetensors"),
 )
+PROGRAM_NAME = "fixture"
+REQUEST_LOG_PATTERNS = ("state/cerise/requests/*/*/*",)
 SITE_PATTERNS = ("site.toml", "jobs.toml", "setpoints.json", "data/state.json", "data/model")
 
 
@@ -120,7 +123,7 @@ def book_shifts(cluster: LocalCluster) -> dict[str, Any]:
     start = datetime.now(UTC).replace(minute=0, second=0, microsecond=0) + timedelta(hours=3)
     end = start + timedelta(minutes=15)
     with (
-        Client(cluster.alliance, issue_test_token(cluster)) as site,
+        Client(cluster.alliance, issue_test_token(cluster), program_name=PROGRAM_NAME) as site,
         Client(cluster.alliance, issue_test_token(cluster, TokenRole.CONTROL)) as control_room,
         Client(cluster.alliance, issue_test_token(cluster, TokenRole.CONTROL, 1)) as south_owner,
     ):
@@ -206,10 +209,12 @@ def check_secrets(root: Path, contents: dict[str, bytes]) -> None:
 
 
 def generate_fixture(root: Path, output_path: Path) -> None:
+    os.environ["XDG_STATE_HOME"] = str(root / "state")
     topology = format_topology(("north", "south"), operator_count=10, settings=SETTINGS + INTERFACE)
     with create_cluster(root, topology) as cluster:
         expected = run_rounds(cluster, root / "site") | book_shifts(cluster)
     paths = [root / "alliance.json", *list_paths(root / "site", SITE_PATTERNS)]
+    paths += list_paths(root, REQUEST_LOG_PATTERNS)
     for name in (expected["operator"], expected["aggregator"], *expected["replicas"]):
         paths += list_paths(cluster.get_node_directory(name).path, NODE_PATTERNS)
     contents = {str(path.relative_to(root)): path.read_bytes() for path in paths}

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from cerise.client.request_log import Claim, RequestLog
 from cerise.errors import InputError
 from cerise.identity.authority import verify_first_manifest
 from cerise.learning.forecast import load_policy
@@ -31,6 +32,7 @@ from cerise.rounds.protocol import Bucket
 from cerise.rounds.roster import create_roster
 from cerise.runtime.lock import check_data_owner
 from cerise.site.state import load_state
+from tests.compatibility.generate_fixture import PROGRAM_NAME
 from tests.compatibility.support import ARCHIVE_PATHS, Fixture
 from tests.reservations.exports import check_totals, read_export, read_totals
 from tests.reservations.test_interfaces import COUNTER as INTERFACE_COUNTER
@@ -248,3 +250,19 @@ def test_site_has_its_settings_progress_and_model(stored: Fixture) -> None:
     (setpoint,) = json.loads(site.setpoints_path.read_bytes())["setpoints"]
     assert [each.power_kw for each in state.commitments] == pytest.approx([setpoint["home_kw"]])
     assert stored.open_site_model().guard.highest_version in stored.expected["published_rounds"]
+
+
+# Earlier releases have no request log.
+@pytest.mark.parametrize("stored", ARCHIVE_PATHS[5:], indirect=True, ids=lambda path: path.name)
+def test_request_log_has_the_program_of_each_shift(
+    stored: Fixture, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("XDG_STATE_HOME", str(stored.path / "state"))
+    monkeypatch.setattr("time.time", lambda: stored.expected["start_seconds"])
+
+    def list_claims(program_name: str) -> set[Claim]:
+        log = RequestLog(stored.alliance, has_callback=False, program_name=program_name)
+        return {log.resolve_claim(0, each["id"], False) for each in stored.expected["shifts"]}
+
+    assert list_claims("other") == {Claim.FOREIGN}
+    assert list_claims(PROGRAM_NAME) == {Claim.OWN}

@@ -54,7 +54,7 @@ def test_replay_gives_the_same_messages_answers_and_settlement(path):
     replay_recording(path, apply_with_python)
 
 
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.6.0"])
 def test_apply_stage_gives_the_results_of_the_release(release):
     path = Path(__file__).with_name(f"transitions-{release}.msgpack.xz")
 
