@@ -98,6 +98,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Why a saturated leader stayed saturated](sustained-saturation.md)
 - [300,000 single requests a second on one machine](single-requests.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The targets at the end of the speed work](target-figures.md)
 - [The faults at the rated load](failure-measurements.md)
 
 ## Gateways and clients

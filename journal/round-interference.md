@@ -166,7 +166,7 @@ What it does show:
 A repetition should use a period of 10 s, and include periods without a round.
 
 ## Substitutes for a round
-Is the rise a regression, and which of a round's kinds of work causes it? One undisturbed 32-core machine ran both, and [the manual](../docs/performance/shifts.md#with-training-rounds) has the first answer: two alternating pairs show no regression against 4b4f1c0f.
+Is the rise a regression, and which of a round's kinds of work causes it? One undisturbed 32-core machine ran both, and two alternating pairs show no regression: fecac5b2 had a p99 of 55.2 and 49.4 ms, 4b4f1c0f 57.8 and 64.9, and the floor 41.9.
 
 `experiments/round_substitutes.py 5` then ran the rated load without rounds. Each variant had five periods of 2 s in random order, with five workers at nice 10 on the last five cores. Steal time was 0.05 cores, and no answer was late or wrong.
 
@@ -181,3 +181,22 @@ Is the rise a regression, and which of a round's kinds of work causes it? One un
 
 **Every kind alone exceeds the target of 46 ms,** and rounds, at 49 and 55, lie among them. That is why removing one cause at a time had shown nothing. The models' writes do matter when a model changes.
 How a computing worker delays a server on another core was not measured: shared hardware threads and caches are likely. On one machine the target needs rounds with much less than five cores, which was not tried.
+
+## What the slow requests wait for
+`experiments/round_waits.py` samples the main threads' run and wait times every 10 ms, and times a durable write every 3 ms. Each row is one run of 20 s of 76e20cd2, on one 32-core machine with at most 0.02 cores of steal time.
+The floor's p99 was 41.4 ms. The last two columns compare the first 40 ms of the slowest 1% of the acceptances with those of all.
+
+| Variant | Acceptance p50; p99, ms | The replicas' loops, cores | Cores for which they waited | Slowest probe write, median, ms |
+| --- | --- | --- | --- | --- |
+| No rounds | 36.5; 42.0 | 3.94 | 1.49; 1.27 | 1.5; 1.1 |
+| Rounds | 37.2; 46.2 | 4.12 | 1.68; 1.47 | 1.7; 1.2 |
+| Rounds on their own cores | 37.2; 46.0 | 4.05 | 1.55; 1.37 | 2.0; 1.3 |
+| No rounds, and all files on a tmpfs | 35.0; 38.6 | 3.77 | 1.35; 1.26 | 0 |
+| Rounds on their own cores, and all files there | 35.3; 39.9 | 3.94 | 1.46; 1.37 | 0.1; 0 |
+
+- **Not the run queue:** separate cores gain 0.2 ms.
+- **Hardly the loops:** they take 3 to 5% more CPU time. With that and every other effect except the disk's, rounds add 1.3 ms.
+- **The logs' synced writes:** with them, rounds add 4.0 ms. In [the manual's later runs](../docs/performance/shifts.md#with-training-rounds), the slowest requests met writes of 2.3 and 5.2 ms, against 1.1 and 1.4.
+- **Not mainly the rounds' own writes:** with only the training's files on a tmpfs, the p99 was still 46 to 48 ms.
+
+Why a write to this virtual disk is slower while other cores compute was not measured. No small fix follows, so nothing was changed.

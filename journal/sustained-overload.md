@@ -99,9 +99,9 @@ The threads' figures are from `top` over 3 s, and add up to slightly more than t
 With 8 cores and 110,000 a second, the servers got 5.3 cores, 2,000 to 12,000 decisions a second were timely, a cancellation waited 150 s, and nothing recovered in 7 s. The earlier run on 32 cores had the same bug.
 **Without it, both versions are normal 2 s after the overload,** and the generators run 0.4 to 0.66 of their time.
 
-**The fall at second 100 remains, in both versions.** [The manual](../docs/performance/shifts.md#overload) has the figures. It came without steal time, and the replicas' CPU time rose with it, from 4.6 cores to 5.0 or 5.2.
+**The fall at second 100 remains, in both versions.** Timely decisions fell from 46,000 to 79,000 a second to 27,000 and 13,000. It came without steal time, and the replicas' CPU time rose with it, from 4.6 cores to 5.0 or 5.2.
 In the 2 s after the overload they still used 5.4 and 5.9, against 4.3 and 4.1 at that load before it. So the trigger is background work of the replicas. Sixteen files of accepted shifts are merged at once, and one is sealed
-every 5 s, which fits the time. The threads were not sampled, so that is presumed. Nothing lowers a merge's priority, and a region's three replicas start it together. That was not changed, for lack of time.
+every 5 s, which fits the time. The threads were sampled only [later](#merges-and-cancellations). Nothing lowers a merge's priority, and a region's three replicas start it together. That was not changed, for lack of time.
 
 ### Three faults that the simulation showed
 **Their fixes were undone.** With them, the real run decided 24,000 a second in time in its first second, 30,000 to 65,000 until second 100, and then 20,000. Steal time took up to 0.52 cores.
@@ -128,6 +128,35 @@ On shared cores the usual latency still rose from 36 ms to about 100, as it shou
 - A growing queue was first recognized by its length alone, which rejected requests after a lasting rise of the latency. With an excess of 128 instead of 500, a capacity of 10,000 had 1.6% late in the first second, but one batch could have triggered it.
 
 **Only considered:** a retry budget in requests at the client, which stalls an idle site's large batch. Holding new cancellations during a pause, which makes all of them late.
+
+## Merges and cancellations
+`experiments/overload_threads` names the replicas' threads, samples their CPU time, and logs or skips their merges. Each row is one run on a dedicated 32-core machine, with the manual's options, in this order. None had a violation.
+The first two are of 76e20cd2, the next five of 33c14791, and the last two of fac032c8 with a `_CANCEL_SHARE` of 0. Runs marked * were disturbed.
+
+| Variant | Timely, 1,000/s: seconds 0 to 100, by 10 s | 100 to 120 | The maintenance threads' cores: before; then | Steal time, cores | Slowest cancellation, s |
+| --- | --- | --- | --- | --- | --- |
+| Default* | 16 to 31 | 20, 21 | 0.3; 0.9, 0.9 | 0.3 to 2.3 | 56 |
+| **No merges of shifts** | 34 to 62 | **59, 56** | 0.3; 0.3, 0.3 | Up to 0.33 | 12 |
+| Paused merges* | 8 to 25 | 28, 28 | 0.3; 0.3, 0.3 | 0.5 to 5.3 | 50 |
+| Default* | 11 to 22 | 16, 9 | 0.3; 0.5, 1.2 | 0.9 to 4.7 | 53 |
+| Paused merges* | 15 to 34 | 17, 14 | 0.3; 0.3, 0.3 | 0.1 to 3.8 | 33 |
+| **Default** | 31 to 85 | **47, 20** | 0.3; 0.9, 1.5 | Up to 0.03 | 13 |
+| **Paused merges,** for 200 s | 39 to 62 | 34, 35, and then 25, 34, 41, 31, **20**, 44, 46, 55 | 0.3; 0.3 to 0.5, and 0.9 from second 160 | Up to 0.06 | 14 |
+| No cancellations | 59 to 77 | **35, 37** | 0.4; 1.6, 1.5 | Up to 0.03 | |
+| The same at 145,800 a second | 62 to 87 | **38, 38** | 0.4; 1.1, 1.6 | Up to 0.07 | |
+
+**The merges are the trigger.** They began 96 to 101 s into the overload, and those of accepted shifts took 19 CPU seconds in the undisturbed default run. Without them there is no fall.
+The 30 loops share the cores equally: the busiest runs 0.28 of the time and waits 0.66, and beside the merges 0.21 and 0.75. A typical acceptance then takes 186 ms instead of about 100.
+
+**They are not the whole miss.** Before any merge, and without steal time, the default run had 20 s at 31,000 to 33,000. Without cancellations, no such period was below 59,000.
+That fits [the repeats' feedback](bugs/gateways/overload-feeds-itself.md), but the rule that causes it was not isolated. Even without cancellations, up to 8% of the results were late before the merges.
+
+**Pausing the merges lost, and is `experiments/merge_pacer.patch`.** While the loop waits for a core over 0.4 of the time, a merge pauses for 50 times its CPU time, for at most 60 s.
+It keeps the threads at 0.3 cores, as intended. But the merges need about 0.25 cores on average, so the same fall came when the 60 s ended. In seconds 100 to 120, the one undisturbed pair had the same mean.
+The postponed merges also took 2 cores after the overload, when a typical acceptance took 42 to 61 ms instead of 37 to 42. A third pair was not run, and the first two runs with pauses were disturbed, so a small gain would not have shown.
+
+**Only considered:** a lower priority, with which the thread would wait for a core while it holds the GIL. Staggering, which spreads the same CPU time as the pauses did, without suspending other maintenance.
+Pauses without a limit, which let files accumulate for as long as an overload lasts. Admission was not changed.
 
 ## What stands in the way
 - **Overloaded servers that share cores are slow at any window.** Only decisions within 130 ms count as throughput, so the window closes when background work delays them further, until it has learned that latency.

@@ -5,16 +5,16 @@ A bottleneck is **measured** if a profile or an experiment shows it, and otherwi
 
 | Target | Latest figure | Commit | Met | Bottleneck |
 | --- | --- | --- | --- | --- |
-| Routine operations on 200 million shifts: each answers, with no election or late decision, under 4 GB, in 1.5 times its time with 20 million | Each finished one answers, with no election, under 1.7 GB. [Several make decisions late, or take 2 to 9 times as long](../docs/performance/operations.md#stored-shifts). A backup and a wipe were not run | 38455af0 and later | Partly | **Measured:** counts and exports read every shift, at 0.4 µs. [The others](routine-operations.md) are traced only in part |
-| Twice the saturation rate for two minutes: 90% of the peak in time, and the rest rejected in time | 20,000 to 85,000 a second in time, of a peak of 85,000, and 2 to 22% late. A cancellation took up to 13 s | 33c14791 | No | OVERLOAD_CAUSE |
+| Routine operations on 200 million shifts: each answers, with no election or late decision, under 4 GB, in 1.5 times its time with 20 million | Each finished one answers, under 1.7 GB. One run of a backup and its restore had 5 elections. [Several make decisions late, or take 2 to 9 times as long](../docs/performance/operations.md#stored-shifts). | 38455af0 and later | Partly | **Measured:** counts and exports read every shift, at 0.4 µs. [The others](routine-operations.md) are traced only in part |
+| Twice the saturation rate for two minutes: 90% of the peak in time, and the rest rejected in time | 20,000 to 85,000 a second in time, of a peak of 85,000, and 2 to 22% late. A cancellation took up to 13 s | 33c14791 | No | **Measured:** [merges take 0.6 to 1.2 of 8 saturated cores](sustained-overload.md#merges-and-cancellations), and decisions then take close to 200 ms. Cancellations widen the variation. **Not measured:** which rule of admission loses the rest |
 | Then no election, and normal after 2 s | No election; none late | 33c14791 | Yes | |
 | 250,000 single requests a second when aged, under 0.1% late | 1.2%* and 5.5%* late on 43 servers. One machine was not run again after 45 and 71% | a450258c, 20c9205d; e6d53492 | No | **Measured:** [the leader's one search thread](search-lookahead.md#what-stands-in-the-way) needs 0.6 to 0.8 cores, and a change of leader makes 33,000 or more late. On one machine, the generators use 0.95 to 0.98 of their time. **Not measured:** why a successor needs seconds |
 | A handover on 18 machines makes fewer late than a failover | 554*, 0*, 5,066* and 258*, against 1,189*, 418*, 16,748* and 591* | The Raft rules of 953f7997 | Not confirmed | **Measured:** [with one member down](handover-cost.md#what-stands-in-the-way), a commit takes 36 to 46 ms if another's host withholds 2 cores |
 | A busy leader's machine goes silent there: at most 25 more late | 544*, 98*, 48* and 230* | 6f8d512d | No | **Measured:** the election ends within 50 ms. **Not measured:** how the rest divides between the hosts and a cut that took up to 0.2 s |
 | None late in a move or a growth | None in three runs each of `benchmarks.handover`. Earlier, up to 1 and 31 with `bench faults` | Shortly before ea3e5ede; c8f04f85 | In the latest runs | The slot is still silent for 0.2 s. **Not measured:** the cause of the 31 |
 | None late or wrongly refused with flushes 15 ms slower | None with slow flushes from the start. With a sudden slowdown, 119, 0 and 0 late, and 100, 0 and 0 refused | b6f3a63f; shortly before ea3e5ede | Not in every run | **Not measured.** All came in the slowdown's first 5 s |
-| Acceptance p99 with a round every 5 s: 1.1 times the floor | ROUNDS_FIGURE | fac032c8 | ROUNDS_MET | ROUNDS_CAUSE |
-| Acceptance p99: the floor's | PLAIN_FIGURE | fac032c8 | Nearly | **Measured:** it is 38.6 ms with the logs on a tmpfs, so the disk adds about 3 |
+| Acceptance p99 with a round every 5 s: 1.1 times the floor | 61.9*, 46.9 and 52.2 ms, against 41.5, 41.3 and 41.4 | fac032c8 | No: 1.14 and 1.26 | **Measured,** in one pair: [the logs' synced writes](round-interference.md#what-the-slow-requests-wait-for) explain 3 of the 4 ms that rounds add. Separate cores gain nothing. **Not measured:** why those writes are slower beside training |
+| Acceptance p99: the floor's | 47.8, 42.7 and 46.2 ms against those floors, with probes running, and 0.30, 0.02 and 0.27 cores of steal time | fac032c8 | Nearly, on a quiet host | **Measured:** one pair had 38.6 ms with the logs on a tmpfs, and 42.0 on the disk |
 | The same on 18 machines | 101* ms against 82*, and 0.017% late against none | 6f8d512d | Not confirmed | **Measured:** 99% of the late requests were sent while a load machine had lost over a core |
 | Server cores: 0.5.0's 6.1 to 6.8 | 6.5 to 6.7, against the floor's 5.6 to 5.8 | 7ab33811 | Kept | **Measured:** [entries 1 ms apart](acceptance-tail.md) instead of the floor's 2 cost one core |
 | Single requests for 10 s: 279,000 a second | 294,000, 237,000* and 295,000 | 5525e3d9 | Kept | **Measured:** the generators use 0.88 to 0.97 of their time |

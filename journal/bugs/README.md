@@ -327,6 +327,7 @@ One connection or site could use an unbounded share of the loop, the memory or t
 - [Overload outlasted a burst if all clients ignored their pauses](gateways/careless-clients-prolong-overload.md)
 - [A region whose answers had become late stayed late](gateways/late-region-stays-late.md)
 - [An overload raised its own target latency, and its repeats outlasted it](gateways/overload-feeds-itself.md)
+- [During an overload on shared cores, merges cut the timely decisions to a quarter](gateways/merges-deepen-overload.md)
 - [A planned stop logged "I/O operation on closed epoll object"](gateways/closed-epoll-during-stop.md)
 - [A cancellation with the body `{}` got 413](gateways/empty-object-too-large.md)
 - [A large listing pinned the gateway's memory](gateways/listing-pins-gateway-memory.md)
