@@ -116,9 +116,8 @@ def test_follower_deletes_a_quarantined_store_to_rejoin():
     scenario.check_progress()
 
 
-@pytest.mark.parametrize("suffix", [CORRUPTION_SUFFIX, READ_ERROR_SUFFIX])
-@pytest.mark.parametrize("has_leader_store", [False, True])
-def test_follower_deletes_a_corrupt_file_that_it_has_set_aside(suffix, has_leader_store):
+def restart_with_set_aside_file(suffix, has_leader_store):
+    """Return a follower whose disk has no room for a download, and the name of its corrupt file."""
     scenario = create_scenario()
     leader, follower, _ = scenario.list_nodes_leader_first()
     if has_leader_store:
@@ -132,10 +131,25 @@ def test_follower_deletes_a_corrupt_file_that_it_has_set_aside(suffix, has_leade
     limit_disk(follower, 1.6 * STORE_BYTES)
 
     follower.start()
+    scenario.run_for(30)
+    return follower, name + suffix
 
-    scenario.run_until(lambda: follower.raft.has_complete_state)
-    assert name + suffix not in follower.files
-    scenario.check_progress()
+
+@pytest.mark.parametrize("suffix", [CORRUPTION_SUFFIX, READ_ERROR_SUFFIX])
+@pytest.mark.parametrize("has_leader_store", [False, True])
+def test_follower_keeps_a_corrupt_file_until_it_has_a_whole_store(suffix, has_leader_store):
+    """Case `set_aside_file_is_last_copy`. Its other pages may be corrupt on every peer."""
+    follower, name = restart_with_set_aside_file(suffix, has_leader_store)
+
+    assert name in follower.files and not follower.raft.has_complete_state
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="no peer has verified its pages")
+def test_follower_with_a_large_corrupt_file_rejoins_on_a_full_disk():
+    follower, _ = restart_with_set_aside_file(CORRUPTION_SUFFIX, has_leader_store=False)
+
+    with check_required_behavior():
+        assert follower.raft.has_complete_state
 
 
 def test_deletion_of_quarantined_files_keeps_the_quarantined_log(tmp_path):

@@ -21,7 +21,9 @@ for 120 s, which a member without a file needed. The simulated test showed that,
 **Cost.** The region has one copy of its history fewer during the download, as after a wipe.
 
 **The first fix was incomplete.** A replica renames a corrupt sealed file before it stops. The deletion counted that file's size, but used its old name, so the file stayed and the download still failed.
-A developer (a model) found that by reading. The renamed file is now deleted under the same conditions, also if the leader's snapshot has a file of its name.
+A developer (a model) found that by reading. 658d36f1 deleted the renamed file under the same conditions, and was undone before the release:
+an independent tester (a model) corrupted one other page on both peers, unnoticed, and the deleted file had its last readable copy (`set_aside_file_is_last_copy`). An offer shows only that a peer lacks no file.
+By reading, the deletion of intact files has the same gap, if both peers have the same rows corrupt. Having the source verify the remaining files first would close it, and was not built.
 
 **Open.** A recovery keeps the old log in `raft-before-*`, which only an administrator deletes. The `action` of a replica with a full disk now names it. These options were only considered.
 

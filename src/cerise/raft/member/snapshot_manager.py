@@ -28,7 +28,6 @@ from cerise.raft.storage.snapshots import (
     RESERVED_PREFIX,
     SnapshotStore,
     StoredSnapshot,
-    list_set_aside_names,
     prepare_snapshot,
 )
 
@@ -83,8 +82,6 @@ class SnapshotManager:
         self._offer_time_by_slot: dict[int, float] = {}
         # The stored snapshot's files that were deleted to make room for a download.
         self._deleted_files: set[FileInfo] = set()
-        # Its files that take space under another name, because they are corrupt or unreadable.
-        self._set_aside_files: set[FileInfo] = set()
         self._offer_time = 0.0
         self._transfer_time = self._probe_time = float("-inf")
         self.snapshot_index = 0
@@ -94,9 +91,7 @@ class SnapshotManager:
     def require_replacement(self, retained_names: Iterable[str]) -> None:
         """Download a later snapshot although the log has its entries. Then delete those files."""
         self.is_incomplete = self.has_work = True
-        self._unsaved_name_lists.append(names := set(retained_names))
-        files = self._stored.metadata.files if self._stored else ()
-        self._set_aside_files = {x for x in files if names & set(list_set_aside_names(x.name))}
+        self._unsaved_name_lists.append(retained_names)
 
     @property
     def can_replace(self) -> bool:
@@ -338,8 +333,7 @@ class SnapshotManager:
         A member that has just offered its own keeps it, since another may rely on that offer.
         """
         state, stored = self._state, self._stored
-        reused_files = set(shortage.metadata.files) - self._set_aside_files
-        files = set(stored.metadata.files[1:] if stored else ()) - reused_files
+        files = set(stored.metadata.files[1:] if stored else ()) - set(shortage.metadata.files)
         files -= self._deleted_files
         if stored is not None and sum(x.size for x in files) < max(shortage.unwritten_bytes, 1):
             return
@@ -359,8 +353,7 @@ class SnapshotManager:
             _logger.warning("disk full; deleting the stored snapshot to download the leader's")
             self.is_incomplete = True
             self._deleted_files |= files
-            names = [name for x in files for name in (x.name, *list_set_aside_names(x.name))]
-            self._run_cleanup(partial(self._store.delete_files, sorted(names)))
+            self._run_cleanup(partial(self._store.delete_files, sorted(x.name for x in files)))
 
     def cancel_download(self) -> None:
         self._download = None
@@ -383,7 +376,6 @@ class SnapshotManager:
         self.installed_count += 1
         self.is_incomplete = False
         self._deleted_files.clear()
-        self._set_aside_files.clear()
         self._pending = None
         self._state.log.attach_snapshot(stored.metadata.position)
         raise_commit_index(self._state, snapshot.log_index)

@@ -110,11 +110,6 @@ def _check_file_names(names: Iterable[str]) -> None:
             )
 
 
-def list_set_aside_names(name: str) -> list[str]:
-    """Return the names that the snapshot file `name` can get once it is corrupt or unreadable."""
-    return [name + CORRUPTION_SUFFIX, name + READ_ERROR_SUFFIX, _CORRUPT_PREFIX + name]
-
-
 def encode_metadata(metadata: SnapshotMetadata) -> bytes:
     body = msgspec.msgpack.encode(metadata)
     version_checksum = zlib.crc32(_MAGIC + _VERSION.to_bytes(4, "little"))
