@@ -43,3 +43,20 @@ async def test_timer_that_raises_does_not_stop_the_others():
 
     await asyncio.wait_for(event.wait(), 60)
     assert [type(each["exception"]) for each in errors] == [ValueError]
+
+
+@run_in_loop
+async def test_sites_with_requests_and_idle_sites_do_not_wait_for_each_other():
+    """Case `busy_fleet_misses_failover`."""
+    loop, token, kinds = asyncio.get_running_loop(), format_site_token("fleet", 7), []
+
+    for kind, exchanges in (("idle", {}), ("requesting", {0: mock.Mock()})):
+        channel = mock.Mock(_loop=loop, _token=token, _exchanges_by_tag=exchanges)
+        for _ in range(TIMER_COUNT):
+            RegionChannel.call_at(channel, 0, lambda _, kind=kind: kinds.append(kind))
+    while not kinds:
+        await asyncio.sleep(0)
+
+    assert Counter(kinds[:MAX_TIMER_COUNT]) == dict.fromkeys(
+        ("idle", "requesting"), MAX_TIMER_COUNT // 2
+    )

@@ -8,3 +8,6 @@ Cases `curtailment_disconnects_large_fleet` and `large_fleet_never_reconnects`, 
 - **Only considered:** One judgment of silence for each connection, which would change the failover rules. Deferring all timers while the loop lags, which stops failover on a worker that is always busy.
 - **Cost:** A fleet's timer runs one iteration later. On a saturated loop, failover and the timeout of a request are later by one iteration for each 128 due timers, also in `cerise fleet run`.
 - **Test:** `tests/client/test_fleet_timers.py`.
+
+**A regression.** With one queue, the PING timers of 10,000 idle sites took 78 iterations. On a loop that the application blocked for 100 ms at a time, a request's failover came after its timeout, and half of the requests ended `unknown` beside a paused gateway
+(`busy_fleet_misses_failover`, found by an independent tester, a model). Sites with requests now have a queue of their own, and the two take turns. The test is `test_sites_with_requests_and_idle_sites_do_not_wait_for_each_other`.

@@ -229,7 +229,10 @@ class RegionChannel:
             callback(max(due_time, time.monotonic()))
 
         if SITE_SEPARATOR in self._token:
-            self._loop.call_later(due_time - time.monotonic(), queue_timer, run_timer)
+            self._loop.call_later(
+                due_time - time.monotonic(),
+                lambda: queue_timer(run_timer, has_requests=bool(self._exchanges_by_tag)),
+            )
         else:
             self._loop.call_later(due_time - time.monotonic(), run_timer)
 
