@@ -75,3 +75,8 @@ The checker is unchanged, so it can raise this false alarm again.
 - A disk's own cache. The simulated power loss keeps direct writes and tears no block, so it would not notice a log that had `O_DIRECT` without `O_DSYNC`.
 - Training, sinks, interfaces, standbys, shifts that are running, and a store older than eight minutes.
 - A machine that stays down, a power loss during a restart, and one that is silent: peers got a reset at once.
+
+## The question for a second run
+
+Three fixes followed that run: the confirmation of a cold start, the deletion of files for a download, and the gateways' call slots. The first is on the path of every restart after a power loss.
+Does the release's final source pass the same check? And are decisions late without any power loss, on the same machines? The same cluster answers both.
