@@ -9,6 +9,7 @@ The leader drops a first page after 0.5 s for that reason. But the gateway repea
 
 **Fix.** A listing's first page that has waited 0.25 s in the gateway yields to all other calls, and the newest of those goes first. Later pages never yield, so started listings finish.
 That constant starved sites when pages were fast: an independent tester (a model) saw 458 errors where arrival order had served all (`overdue_listings_starve`). The limit is now 1.75 s less twice a call's recent duration, and at least 0.25 s. The table predates that.
+All 240 sites are then served, but near saturation 2 to 7% of the listings still fail, and up to 31% in slower runs, where arrival order had failed none. That is the cost of the goodput in a flood.
 The gateway no longer repeats a first page that the leader has dropped, if other calls await its slot.
 
 | 500 sites for 10 s, six cores of a shared machine, one run each | Before | After | 28 or 14 sites, which need no queue |
