@@ -60,3 +60,20 @@ async def test_sites_with_requests_and_idle_sites_do_not_wait_for_each_other():
     assert Counter(kinds[:MAX_TIMER_COUNT]) == dict.fromkeys(
         ("idle", "requesting"), MAX_TIMER_COUNT // 2
     )
+
+
+@run_in_loop
+async def test_timer_of_an_answered_request_does_not_wait_for_the_idle_sites():
+    """It also serves the site's next request."""
+    loop, token, kinds = asyncio.get_running_loop(), format_site_token("fleet", 7), []
+    channel = mock.Mock(_loop=loop, _token=token, _exchanges_by_tag={})
+    for _ in range(TIMER_COUNT):
+        queue_timer(lambda: kinds.append("idle"))
+
+    channel._exchanges_by_tag[0] = mock.Mock()
+    RegionChannel.call_at(channel, 0, lambda _: kinds.append("answered"))
+    channel._exchanges_by_tag.clear()
+    while "answered" not in kinds:
+        await asyncio.sleep(0)
+
+    assert kinds.index("answered") < TIMER_COUNT / 2

@@ -11,3 +11,4 @@ Cases `curtailment_disconnects_large_fleet` and `large_fleet_never_reconnects`, 
 
 **A regression.** With one queue, the PING timers of 10,000 idle sites took 78 iterations. On a loop that the application blocked for 100 ms at a time, a request's failover came after its timeout, and half of the requests ended `unknown` beside a paused gateway
 (`busy_fleet_misses_failover`, found by an independent tester, a model). Sites with requests now have a queue of their own, and the two take turns. The test is `test_sites_with_requests_and_idle_sites_do_not_wait_for_each_other`.
+My first version chose the queue only when a timer was due, and failed the same case: the timer of a site's answered request waited among the idle ones, and also served its next request. With the tester's correction, all 100 requests were accepted in 1.4 s.

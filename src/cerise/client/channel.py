@@ -229,9 +229,11 @@ class RegionChannel:
             callback(max(due_time, time.monotonic()))
 
         if SITE_SEPARATOR in self._token:
+            # The silence timer of an answered request also serves the site's next request.
+            had_requests = bool(self._exchanges_by_tag)
             self._loop.call_later(
                 due_time - time.monotonic(),
-                lambda: queue_timer(run_timer, has_requests=bool(self._exchanges_by_tag)),
+                lambda: queue_timer(run_timer, had_requests or bool(self._exchanges_by_tag)),
             )
         else:
             self._loop.call_later(due_time - time.monotonic(), run_timer)
