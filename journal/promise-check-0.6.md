@@ -80,3 +80,49 @@ The checker is unchanged, so it can raise this false alarm again.
 
 Three fixes followed that run: the confirmation of a cold start, the deletion of files for a download, and the gateways' call slots. The first is on the path of every restart after a power loss.
 Does the release's final source pass the same check? And are decisions late without any power loss, on the same machines? The same cluster answers both.
+
+### Method of the second run
+
+Another independent tester ran ecb7f617 once, on new machines of the same number and size, with the same load, probes and unchanged checks. Of its 300 s, the first 149 had no fault.
+Each power loss dropped at least 38 s of the unsynced file. The client's change to a fleet's timers in 880781a2 came later, and was not run.
+
+### Results of the second run
+
+No answer was lost or wrong, and every region served again by itself. The benchmark's checker again failed `answer_status`, and no other check.
+
+| Subject | Checked | Wrong |
+| --- | --- | --- |
+| Acceptances, cancellations, revocations and refusals against the final listing | 4,183,950; 1,564,908; 346,881; 505,751, from 8,182,382 requests | 0 |
+| IDs, for a second decision | 5,350,056 | 0 |
+| Line totals; settlement totals; line changes | 3,840; 150; 3,733 | 0 |
+| The probes' limits; their curtailments, of which 15 spanned a loss | 5,231; 1,116 | 0 |
+| Disk digests. Five replicas needed a second call, for the same error as before | 90 | 0 |
+| Server logs, for a traceback | 36 | 0 |
+
+The planted violations were found in all five records, as in the first run.
+
+| Second | Power loss | Time to service, s | Late | Of those, sent after service resumed | Refusals | Late from 21 s after the loss |
+| --- | --- | --- | --- | --- | --- | --- |
+| 149 | Two of central's three, with the leader | 3.7 | 51,592 | 10,075 | 59,266 | 0.006% |
+| 194 | South | 5.9 | 50,292 | 1,455 | 20,808 | 0.026% |
+| 239 | Every server | 5.4 | 343,464 | 65,347 | 1,464 | 0.73% |
+
+**Decisions are late without any power loss on these machines.** Before the first loss, 0.053% were (2,008 of 3.8 million), 31 were refused as above, and no leader changed.
+Two seconds had 1,490 of them. In one, only a load machine whose host withheld 1.6 cores saw any. In the other, all five did, and a server's host withheld 2.3 cores.
+The hosts withheld 0.5 to 1.1 cores on average from each of four servers.
+
+**That does not explain the 0.73% in the last 40 s,** which is 14 times as much, and close to the first run's 0.88%. It again came in bursts that all five load machines saw alike.
+Five regions had a different leader by then, the store was larger, and the servers' withheld time was no longer sampled. The cause is still not traced.
+
+**`answer_status` reported three rejections with `rebuilding`, and two load machines exited with 1.** The first tester's explanation holds for each: none was a message from a gateway.
+The client had read the gateway's rejection before the region's first acceptance, and returned it when the request timed out. Times are in seconds from that acceptance, on any load machine.
+
+| Request | Power loss | Scheduled | Rejection read | Returned by the client |
+| --- | --- | --- | --- | --- |
+| A reservation in central | Two of central's three | -3.86 | -0.42 | +1.04 |
+| A cancellation in south | Every server | -5.09 | -0.09 | +1.60 |
+| A repeated reservation in south | Every server | -5.05 | -0.05 | +1.61 |
+
+The client sent no further copy of them, and none of their IDs is in the final listing, so the rejections were true.
+The first one's site was also getting `overloaded`, which pauses retries. The other two were returned 1.7 s after their timeout, during the backlog.
+All 118,452 records of `rebuilding` belong to requests that were first sent before their region's first acceptance. No gateway's rejection was read over 0.87 s after it.
