@@ -71,3 +71,6 @@ cerise bench shifts --servers PREVIOUS --fault rolling-upgrade --upgrade-to . --
 In one run of 4.25 million requests at 25,000 a second, there was **no violation, and no late, rejected or refused request.**
 Version 7 was active after 145 s, so 25 s of the load ran on it. The acceptance p99 was 65.8 ms, and the run was disturbed, with 2.49 cores withheld.
 The default mix has no refusals, so this run does not check refusals across the activation.
+
+Two more runs before the release (880781a2), of 200 s at 15,000 a second on a machine that other work shared, had no violation. In the first, the host withheld 5.4 cores, and 88,770 decisions were late, nearly all from second 182 on, when the generators were late too.
+In the second it withheld 1.0, and 7,003 were late, all in the first 13 s.
