@@ -112,6 +112,9 @@ These are wrong answers and waits that the journal or the manual records, mostly
 | [Faulty operators](round-attribution.md) | Colluders can frame an honest operator. One operator can abort rounds by claiming a gradient while the others withhold theirs |
 | [Forced recoveries](model-recovery.md) | Up to four operators that store a model which the recovered log lacks do not contribute until the next one, or until a file is deleted |
 | [Rollbacks](region-loss-simulation.md) | A stream halts if the lost log reached the same term as the old copy's new leader. A cold start, unlike a recovery, does not list the shifts whose sites saw only `unknown` |
+| [Full disks](bugs/storage/snapshot-needs-room-for-two-stores.md) | A replica that deletes its store to download one can delete the last readable copy of rows that are corrupt, unnoticed, on both peers |
+| [Resumed copies](bugs/recovery/resumed-rollback-raises-limit.md) | A rolled-back copy of cluster version 5 that was resumed under 0.5.0 is trusted in a later recovery |
+| [Event cursors](bugs/recovery/replaced-group-cursor-skips-events.md) | One from the last 0.8 s of a replaced group's lease can skip an event |
 | [Old backups](retiring-version-4.md) | A recovery from one before cluster version 5 can omit a cancellation from a cut-off region's totals |
 | [Clocks](../docs/clocks.md#rebuild-a-region-that-is-ahead) | A rebuilt line does not count shifts that are over 48 hours ahead |
 | [Client](../docs/client.md) | A forked process gets no revocation until its first call |

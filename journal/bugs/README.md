@@ -252,6 +252,7 @@ Clocks that were wrong together confirmed each other, since a region had no evid
 
 One damaged page or failed read cost a whole file or replica, or a disk read ran where other requests waited for it.
 
+- [A replica that downloaded a snapshot said that it had caught up, and blamed another disk](storage/download-asks-to-repair-disk.md)
 - [An encrypted backup filled the node's disk](storage/archive-fills-node-disk.md)
 - [An encrypted backup was empty if TMPDIR was unusable](storage/archive-omits-small-files.md)
 - [A node with a nearly full disk showed no action](storage/status-action-missing-on-full-disk.md)
@@ -650,6 +651,7 @@ Most compared readings to decide whether two names were one meter, which both mi
 
 Nodes judged a round by different manifests or cluster versions, around an activation or a departure. Or a failure was [attributed](../round-attribution.md) without proof.
 
+- [A budget test read a metric too early](rounds/budget-test-race.md)
 - [The round that was open during the activation could abort](rounds/activation-aborts-open-round.md)
 - [Added operators that did not run stopped training](rounds/added-operators-stop-training.md)
 - [Aggregator clocks that were ahead stopped training](rounds/aggregator-clocks-ahead-stop-training.md)

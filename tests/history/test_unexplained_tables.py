@@ -15,6 +15,7 @@ from cerise.learning.history.mappings import Column, ColumnMapping, MappingRequi
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.store import HistoryStore
 from tests.history.support import describe_series, parse_time, read_text, write_text
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 HEADER = "start_utc;Verbrauch [kW]"
 ROW = "{time:%Y-%m-%d %H:%M};{value}"
@@ -127,6 +128,18 @@ def test_title_of_another_meter_needs_a_name(importer, first, second, is_mapped)
     importer.import_lines(second, HEADER, *format_rows(3), name="Verbrauch")
     for day, title in enumerate((first, second), 4):
         assert importer.import_lines(title, HEADER, *format_rows(day)) == {"Verbrauch": 4}
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="it reads as a statistic or a month")
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [("Max power: 22 kW", "Max power: 150 kW"), ("Load_2024_01", "Load_2024_02")],
+)
+def test_meters_that_differ_in_a_masked_part_are_told_apart(first, second):
+    first_words, second_words = (list_title_words([[each]]) for each in (first, second))
+
+    with check_required_behavior():
+        assert first_words != second_words
 
 
 @pytest.mark.parametrize(
